@@ -1,0 +1,26 @@
+package io.epochlog.runtime;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.network.PeerNetwork;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that a node uses.
+ *
+ * @param loop the state thread; {@code network} and {@code random} are confined to it
+ * @param threads starts further threads
+ * @param disk the node's data directory
+ */
+public record NodeRuntime(
+        int nodeId,
+        EventLoop loop,
+        ThreadSource threads,
+        Disk disk,
+        PeerNetwork network,
+        RandomGenerator random,
+        Metrics metrics) {
+    /** Starts threads that live as long as the node. Their tasks may block on the disk or compute for long. */
+    public interface ThreadSource {
+        EventLoop startLoop(String threadName);
+    }
+}

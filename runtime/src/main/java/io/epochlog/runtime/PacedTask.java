@@ -1,0 +1,39 @@
+package io.epochlog.runtime;
+
+/**
+ * Coalesces requests to run a task into at most one run per interval. After an idle interval the task runs as soon as
+ * the loop is free; under load it runs at multiples of the interval, so that tasks with equal intervals share a wake-up.
+ */
+public final class PacedTask {
+    private final EventLoop loop;
+    private final long intervalNanos;
+    private final Runnable task;
+    private final Runnable runner = this::runTask;
+    private long nextRunNanos;
+    private boolean scheduled;
+
+    public PacedTask(EventLoop loop, long intervalNanos, Runnable task) {
+        this.loop = loop;
+        this.intervalNanos = Math.max(1, intervalNanos);
+        this.task = task;
+    }
+
+    public void requestRun() {
+        if (scheduled) {
+            return;
+        }
+        scheduled = true;
+        long delayNanos = nextRunNanos - loop.getMonotonicNanos();
+        if (delayNanos <= 0) {
+            loop.execute(runner);
+        } else {
+            loop.scheduleNanos(delayNanos, runner);
+        }
+    }
+
+    private void runTask() {
+        scheduled = false;
+        nextRunNanos = (loop.getMonotonicNanos() / intervalNanos + 1) * intervalNanos;
+        task.run();
+    }
+}

@@ -1,0 +1,72 @@
+package io.epochlog.runtime.codec;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** Decodes what {@link WireWriter} wrote. Invalid input raises {@link MalformedDataException} and nothing else. */
+public final class WireReader {
+    private final ByteBuffer buffer;
+
+    /** Reads the remaining bytes of {@code source}, whose position does not change. */
+    public WireReader(ByteBuffer source) {
+        buffer = source.slice();
+    }
+
+    public long readLong() {
+        long bits = 0;
+        for (int shift = 0; shift < Long.SIZE && buffer.hasRemaining(); shift += 7) {
+            byte next = buffer.get();
+            bits |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return (bits >>> 1) ^ -(bits & 1);
+            }
+        }
+        throw new MalformedDataException("unterminated varint at position=" + buffer.position());
+    }
+
+    public int readInt() {
+        long value = readLong();
+        if (value != (int) value) {
+            throw new MalformedDataException("value=" + value + " exceeds 32 bits");
+        }
+        return (int) value;
+    }
+
+    public boolean readBoolean() {
+        return readIndex(2) == 1;
+    }
+
+    /** Reads a value from 0 to {@code limit - 1}. */
+    public int readIndex(int limit) {
+        int value = readInt();
+        if (value < 0 || value >= limit) {
+            throw new MalformedDataException("value=" + value + " is outside [0, " + limit + ")");
+        }
+        return value;
+    }
+
+    /** Reads a length or an element count, which cannot exceed the number of remaining bytes. */
+    public int readCount() {
+        int count = readInt();
+        if (count < 0 || count > buffer.remaining()) {
+            throw new MalformedDataException("count=" + count + " with remainingBytes=" + buffer.remaining());
+        }
+        return count;
+    }
+
+    /** Returns a view of the source buffer. */
+    public ByteBuffer readBytes() {
+        int length = readCount();
+        ByteBuffer value = buffer.slice(buffer.position(), length);
+        buffer.position(buffer.position() + length);
+        return value;
+    }
+
+    public String readString() {
+        return StandardCharsets.UTF_8.decode(readBytes()).toString();
+    }
+
+    public boolean hasRemaining() {
+        return buffer.hasRemaining();
+    }
+}

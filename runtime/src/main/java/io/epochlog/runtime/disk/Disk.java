@@ -1,0 +1,67 @@
+package io.epochlog.runtime.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A node's data directory. Paths are relative and separated by {@code /}; the empty path is the root. Every method
+ * blocks and is thread-safe, so after start-up only disk threads call them.
+ *
+ * <p>After a power loss, any subset of unsynced writes may be missing or torn at 512-byte sectors, and a creation,
+ * rename or deletion may be undone unless its directory was synced.
+ */
+public interface Disk {
+    /** Alignment of position, length and buffer address for files opened with {@link #openDirect}. */
+    int BLOCK_SIZE = 4096;
+
+    /** Opens a file for reading and writing through the page cache, and creates it if absent. */
+    DiskFile open(String path) throws IOException;
+
+    /** Like {@link #open}, bypassing the page cache. Buffers must come from {@link #allocateAligned}. */
+    DiskFile openDirect(String path) throws IOException;
+
+    /** Allocates zeroed memory aligned to {@link #BLOCK_SIZE}, off-heap on a real disk. It is not freed promptly. */
+    ByteBuffer allocateAligned(int sizeBytes);
+
+    boolean exists(String path) throws IOException;
+
+    /** Returns the sorted names in {@code directory}, or an empty list if it is absent. */
+    List<String> listDirectory(String directory) throws IOException;
+
+    /** Creates {@code directory} and its missing parents. */
+    void createDirectories(String directory) throws IOException;
+
+    void syncDirectory(String directory) throws IOException;
+
+    /** Atomically renames a file, replacing {@code target}. */
+    void rename(String source, String target) throws IOException;
+
+    /** Deletes a file or an empty directory, if present. */
+    void delete(String path) throws IOException;
+
+    long getUsableBytes() throws IOException;
+
+    long getTotalBytes() throws IOException;
+
+    /** Returns the content of a file that exists. */
+    default ByteBuffer readFile(String path) throws IOException {
+        try (DiskFile file = open(path)) {
+            ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+            file.read(content, 0);
+            return content.flip();
+        }
+    }
+
+    /** Replaces the content of {@code path} atomically and durably. A crash can leave {@code path + ".tmp"} behind. */
+    default void replaceFile(String path, ByteBuffer content) throws IOException {
+        String temporaryPath = path + ".tmp";
+        try (DiskFile file = open(temporaryPath)) {
+            file.truncate(0);
+            file.write(content, 0);
+            file.sync();
+        }
+        rename(temporaryPath, path);
+        syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+    }
+}

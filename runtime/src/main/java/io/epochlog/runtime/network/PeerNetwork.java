@@ -1,0 +1,15 @@
+package io.epochlog.runtime.network;
+
+import java.util.function.Function;
+
+/** Connections between nodes. All calls and callbacks happen on the state thread; no callback runs inside a call. */
+public interface PeerNetwork {
+    /** Limit on the size of one message. */
+    int MAX_MESSAGE_BYTES = 64 * 1024 * 1024;
+
+    /** Starts to connect. Messages sent meanwhile are queued; a failure is reported through {@code listener}. */
+    PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener);
+
+    /** Accepts connections for {@code service}; until this call they are closed as {@link CloseReason#CLOSED}. */
+    void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor);
+}

@@ -1,0 +1,13 @@
+package io.epochlog.runtime.network;
+
+/** The protocols between nodes. A connection carries one. Ordinals are sent in the handshake: append only. */
+public enum PeerService {
+    /** Controller to controller. */
+    RAFT,
+    /** Broker to controller: registration, heartbeats and requests. */
+    CONTROL,
+    /** Broker to a source of metadata deltas. */
+    METADATA,
+    /** Follower to leader. */
+    REPLICATION
+}
