@@ -1,0 +1,22 @@
+package io.epochlog.metadata;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a broker found on its disk, sent with each registration as evidence for R8.
+ *
+ * @param clusterId the cluster that the directory belongs to, or null before its first registration
+ * @param directoryId chosen at random when the directory was found empty
+ * @param metadataIndex the highest metadata index that the broker persisted (R13)
+ * @param allPartitionsDamaged whether synced data was lost that cannot be attributed to particular partitions
+ * @param damagedPartitions partitions that lost, or are about to discard, synced data
+ */
+public record DiskReport(
+        @Nullable UUID clusterId,
+        UUID directoryId,
+        WalPosition walPosition,
+        long metadataIndex,
+        boolean allPartitionsDamaged,
+        List<PartitionId> damagedPartitions) {}

@@ -1,0 +1,154 @@
+package io.epochlog.metadata;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
+import org.pcollections.PVector;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+import org.pcollections.TreePVector;
+
+/**
+ * The cluster's committed metadata at one index of the metadata log. Immutable and thread-safe. Images share structure,
+ * so a record is applied in logarithmic time and an unchanged {@link Topic} keeps its identity.
+ */
+public final class MetadataImage {
+    public static final MetadataImage EMPTY =
+            new MetadataImage(0, null, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePSet.empty());
+
+    private final long index;
+    private final @Nullable UUID clusterId;
+    private final PSortedMap<Integer, BrokerState> brokers;
+    private final PSortedMap<UUID, Topic> topics;
+    private final PSortedMap<String, UUID> topicIdsByName;
+    private final PSortedSet<UUID> deletedTopicIds;
+
+    private MetadataImage(
+            long index,
+            @Nullable UUID clusterId,
+            PSortedMap<Integer, BrokerState> brokers,
+            PSortedMap<UUID, Topic> topics,
+            PSortedMap<String, UUID> topicIdsByName,
+            PSortedSet<UUID> deletedTopicIds) {
+        this.index = index;
+        this.clusterId = clusterId;
+        this.brokers = brokers;
+        this.topics = topics;
+        this.topicIdsByName = topicIdsByName;
+        this.deletedTopicIds = deletedTopicIds;
+    }
+
+    public long getIndex() {
+        return index;
+    }
+
+    public @Nullable UUID getClusterId() {
+        return clusterId;
+    }
+
+    public Collection<BrokerState> getBrokers() {
+        return brokers.values();
+    }
+
+    public @Nullable BrokerState findBroker(int brokerId) {
+        return brokers.get(brokerId);
+    }
+
+    /** Returns whether {@code member} is its broker's latest incarnation, and live (R2). */
+    public boolean isLive(BrokerIncarnation member) {
+        BrokerState broker = brokers.get(member.brokerId());
+        return broker != null && broker.live() && broker.identity().equals(member);
+    }
+
+    public Collection<Topic> getTopics() {
+        return topics.values();
+    }
+
+    public @Nullable Topic findTopic(UUID topicId) {
+        return topics.get(topicId);
+    }
+
+    public @Nullable Topic findTopic(String name) {
+        UUID topicId = topicIdsByName.get(name);
+        return topicId == null ? null : topics.get(topicId);
+    }
+
+    public boolean isTopicDeleted(UUID topicId) {
+        return deletedTopicIds.contains(topicId);
+    }
+
+    public @Nullable PartitionState findPartition(PartitionId partitionId) {
+        Topic topic = topics.get(partitionId.topicId());
+        return topic == null
+                        || partitionId.index() < 0
+                        || partitionId.index() >= topic.partitions().size()
+                ? null
+                : topic.partitions().get(partitionId.index());
+    }
+
+    /** Returns the image at {@code newIndex}, after {@code records}. */
+    public MetadataImage applyRecords(long newIndex, List<? extends MetadataRecord> records) {
+        UUID newClusterId = clusterId;
+        PSortedMap<Integer, BrokerState> newBrokers = brokers;
+        PSortedMap<UUID, Topic> newTopics = topics;
+        PSortedMap<String, UUID> newTopicIds = topicIdsByName;
+        PSortedSet<UUID> newDeletedIds = deletedTopicIds;
+        for (MetadataRecord record : records) {
+            switch (record) {
+                case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
+                case MetadataRecord.PutBroker(BrokerState broker) ->
+                    newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
+                case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
+                case MetadataRecord.PutTopic(UUID topicId, String name, TopicConfig config) -> {
+                    Topic existing = newTopics.get(topicId);
+                    List<PartitionState> partitions = existing == null ? TreePVector.empty() : existing.partitions();
+                    newTopics = newTopics.plus(topicId, new Topic(topicId, name, config, partitions));
+                    newTopicIds = newTopicIds.plus(name, topicId);
+                }
+                case MetadataRecord.RemoveTopic(UUID topicId) -> {
+                    Topic existing = newTopics.get(topicId);
+                    if (existing != null) {
+                        newTopics = newTopics.minus(topicId);
+                        newTopicIds = newTopicIds.minus(existing.name());
+                    }
+                    newDeletedIds = newDeletedIds.plus(topicId);
+                }
+                case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state) -> {
+                    Topic topic = Objects.requireNonNull(newTopics.get(partitionId.topicId()));
+                    newTopics = newTopics.plus(topic.id(), putPartition(topic, partitionId.index(), state));
+                }
+            }
+        }
+        return new MetadataImage(newIndex, newClusterId, newBrokers, newTopics, newTopicIds, newDeletedIds);
+    }
+
+    /** Returns records that rebuild this image from {@link #EMPTY}. */
+    public List<MetadataRecord> toRecords() {
+        List<MetadataRecord> records = new ArrayList<>();
+        if (clusterId != null) {
+            records.add(new MetadataRecord.SetClusterId(clusterId));
+        }
+        brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
+        deletedTopicIds.forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
+        for (Topic topic : topics.values()) {
+            records.add(new MetadataRecord.PutTopic(topic.id(), topic.name(), topic.config()));
+            int partitionIndex = 0;
+            for (PartitionState state : topic.partitions()) {
+                records.add(new MetadataRecord.PutPartition(new PartitionId(topic.id(), partitionIndex++), state));
+            }
+        }
+        return records;
+    }
+
+    private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {
+        PVector<PartitionState> partitions = TreePVector.from(topic.partitions());
+        partitions =
+                partitionIndex == partitions.size() ? partitions.plus(state) : partitions.with(partitionIndex, state);
+        return new Topic(topic.id(), topic.name(), topic.config(), partitions);
+    }
+}

@@ -1,0 +1,28 @@
+package io.epochlog.metadata;
+
+import io.epochlog.runtime.codec.WireTag;
+import java.util.UUID;
+
+/** A change to the {@link MetadataImage}. */
+public sealed interface MetadataRecord {
+    @WireTag(1)
+    record SetClusterId(UUID clusterId) implements MetadataRecord {}
+
+    @WireTag(2)
+    record PutBroker(BrokerState broker) implements MetadataRecord {}
+
+    @WireTag(3)
+    record RemoveBroker(int brokerId) implements MetadataRecord {}
+
+    /** Creates a topic without partitions, or changes its settings. */
+    @WireTag(4)
+    record PutTopic(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
+
+    /** Deletes a topic. The image keeps the ID, as the explicit order to delete its data (R12). */
+    @WireTag(5)
+    record RemoveTopic(UUID topicId) implements MetadataRecord {}
+
+    /** Replaces a partition's state, or adds the topic's next partition. */
+    @WireTag(6)
+    record PutPartition(PartitionId partitionId, PartitionState state) implements MetadataRecord {}
+}

@@ -1,0 +1,32 @@
+package io.epochlog.metadata;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's assignment and leadership.
+ *
+ * @param replicas every broker that is to hold a replica, the preferred leader first
+ * @param targetReplicas the assignment that a reassignment in progress leads to; otherwise empty
+ * @param leader null during a recovery election (R8) and while the partition is offline (R9)
+ * @param epoch the leader epoch (R1)
+ * @param version increases with every change, and with every rejected proposal that named the current version
+ * @param isr the recorded ISR: at least two members, on different brokers, possibly dead (R4)
+ * @param lastStart the latest committed StartEpoch, or null; the leader has started if its epoch equals {@code epoch}
+ * @param lastForcedEpoch the latest epoch that a forced election assigned, or -1 (R9)
+ * @param lastRecoveryEpoch the latest epoch that a recovery election assigned, or -1 (R9)
+ */
+public record PartitionState(
+        List<Integer> replicas,
+        List<Integer> targetReplicas,
+        @Nullable BrokerIncarnation leader,
+        int epoch,
+        int version,
+        List<BrokerIncarnation> isr,
+        @Nullable LineageEntry lastStart,
+        int lastForcedEpoch,
+        int lastRecoveryEpoch) {
+    public boolean isEpochStarted() {
+        return lastStart != null && lastStart.epoch() == epoch;
+    }
+}

@@ -1,0 +1,36 @@
+package io.epochlog.metadata.control;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataUpdate;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's link to the controllers. All calls and callbacks happen on the state thread, never nested. */
+public interface ControllerChannel {
+    /** Returns the latest applied image. Its index never decreases. */
+    MetadataImage getImage();
+
+    /** Returns this broker's incarnation once the image holds its registration (R2), and null before. */
+    @Nullable
+    BrokerIncarnation getIdentity();
+
+    /** Adds a listener of image changes. Listeners run in the order added, after {@link #getImage} has changed. */
+    void addMetadataListener(Consumer<MetadataUpdate> listener);
+
+    /** Sends proposals once, as one message, in the name of {@link #getIdentity}. They are dropped if disconnected. */
+    void sendProposals(List<PartitionProposal> proposals);
+
+    /**
+     * Sends a request, resending it across controller failovers until {@code timeoutMs} has passed. The callback runs
+     * exactly once and, unless the request timed out, only after the image reflects the reply.
+     */
+    void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback);
+
+    /**
+     * Returns the monotonic time in milliseconds at which the active controller last confirmed that the image is
+     * current. It serves liveness (R10), never safety.
+     */
+    long getLastConfirmationMs();
+}

@@ -1,0 +1,40 @@
+package io.epochlog.metadata.control;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.WireTag;
+import java.util.List;
+
+/**
+ * A replica's request to change a partition. It has no reply: the outcome appears in the metadata, and the sender
+ * repeats the proposal until then. Proposals can be lost, delayed and duplicated.
+ *
+ * <p>{@link StartEpoch} and {@link ChangeIsr} are compare-and-set operations on the partition version. The controller
+ * rejects one that names the current version by incrementing the version and changing nothing else. A proposal is
+ * therefore settled exactly when its sender sees a higher version, and no delayed copy can succeed later (R5).
+ */
+public sealed interface PartitionProposal {
+    PartitionId partitionId();
+
+    /**
+     * R3. {@code isr} is the leader's pair and at least one recorded pair of another broker.
+     */
+    @WireTag(1)
+    record StartEpoch(PartitionId partitionId, int version, LineageEntry start, List<BrokerIncarnation> isr)
+            implements PartitionProposal {}
+
+    /** R4. Members that are not in the recorded ISR must be live, assigned replicas. */
+    @WireTag(2)
+    record ChangeIsr(PartitionId partitionId, int epoch, int version, List<BrokerIncarnation> isr)
+            implements PartitionProposal {}
+
+    /** R8. The sender's durable position, which cannot change while the leaderless {@code epoch} lasts. */
+    @WireTag(3)
+    record ReportPosition(PartitionId partitionId, int epoch, LogPosition position) implements PartitionProposal {}
+
+    /** The leader of {@code epoch} reaches none of its followers, and asks that another live ISR member lead. */
+    @WireTag(4)
+    record HandOver(PartitionId partitionId, int epoch) implements PartitionProposal {}
+}

@@ -1,0 +1,24 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.PartitionId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's replicas, as request handlers see them. Confined to the state thread. */
+public interface LocalReplicas {
+    /** Returns the partition's leadership if the metadata assigns it to this incarnation, and null otherwise. */
+    @Nullable
+    PartitionLeader findLeader(PartitionId partitionId);
+
+    /** Adds a listener that gets each new leadership when the metadata assigns it, before its epoch has started. */
+    void addLeadershipListener(Consumer<PartitionLeader> listener);
+
+    /** Returns whether this broker has registered and applied metadata through its registration (R2). */
+    boolean isServing();
+
+    /**
+     * R10: returns whether neither a controller nor any other broker has been heard for 2 s. The Kafka layer polls this,
+     * and closes client connections while it holds.
+     */
+    boolean isIsolated();
+}

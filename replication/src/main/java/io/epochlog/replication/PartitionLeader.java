@@ -1,0 +1,60 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This broker's leadership of one partition in one epoch (R1). Confined to the state thread. Every callback runs
+ * exactly once, possibly inside the call, and within a few seconds.
+ */
+public interface PartitionLeader {
+    PartitionId getPartitionId();
+
+    int getEpoch();
+
+    /**
+     * Returns the log, for reading only. Consumers may see it below the high watermark while {@link #isServing}, which
+     * callers check again after an asynchronous read.
+     */
+    PartitionLog getLog();
+
+    /** Returns whether the leadership is over for good. */
+    boolean hasEnded();
+
+    /** Returns false once the leadership has ended, and while nobody confirms it (R10). */
+    boolean isServing();
+
+    /** Returns whether the epoch's start entry is committed; until then the high watermark can be stale (H23). */
+    boolean isEpochCommitted();
+
+    void addListener(LeaderListener listener);
+
+    void removeListener(LeaderListener listener);
+
+    /**
+     * Appends one validated batch, whose buffer the leader takes over and stamps with offset and epoch. Batches are
+     * appended in call order, and wait while the epoch starts or the disk is behind. A batch without a producer ID is not
+     * deduplicated; after a result other than {@code COMMITTED}, later batches may still be appended.
+     */
+    void append(ByteBuffer batch, Consumer<AppendResult> callback);
+
+    /** R10: reports true if, at some time after this call, no later leader had committed anything. */
+    void confirmLeadership(Consumer<Boolean> callback);
+
+    /**
+     * Section 4 of the design: finds how far a consumer whose last record has {@code consumerEpoch} agrees with this
+     * log. The result is a common epoch and the offset where agreement ends, or null if it cannot be determined now and
+     * the consumer must retry.
+     */
+    void findDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback);
+
+    /**
+     * Raises the log start to {@code offset}, at most the high watermark. A follower does the same only once it holds
+     * everything that is committed now.
+     */
+    void advanceLogStart(long offset);
+}

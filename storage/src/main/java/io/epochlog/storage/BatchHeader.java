@@ -1,0 +1,72 @@
+package io.epochlog.storage;
+
+import java.nio.ByteBuffer;
+
+/** Reads and stamps the header of the record batch (magic 2) that starts at an absolute {@code position} of a buffer. */
+public final class BatchHeader {
+    public static final int SIZE_BYTES = 61;
+    public static final long NO_PRODUCER_ID = -1;
+
+    private static final int LENGTH_POSITION = 8;
+    private static final int LEADER_EPOCH_POSITION = 12;
+    private static final int LAST_OFFSET_DELTA_POSITION = 23;
+    private static final int MAX_TIMESTAMP_POSITION = 35;
+    private static final int PRODUCER_ID_POSITION = 43;
+    private static final int PRODUCER_EPOCH_POSITION = 51;
+    private static final int FIRST_SEQUENCE_POSITION = 53;
+
+    private BatchHeader() {}
+
+    public static long getBaseOffset(ByteBuffer buffer, int position) {
+        return buffer.getLong(position);
+    }
+
+    /** Returns the size of the whole batch. */
+    public static int getBatchSize(ByteBuffer buffer, int position) {
+        return buffer.getInt(position + LENGTH_POSITION) + LEADER_EPOCH_POSITION;
+    }
+
+    public static int getLeaderEpoch(ByteBuffer buffer, int position) {
+        return buffer.getInt(position + LEADER_EPOCH_POSITION);
+    }
+
+    /** Returns the number of offsets that the batch occupies. */
+    public static int getOffsetCount(ByteBuffer buffer, int position) {
+        return buffer.getInt(position + LAST_OFFSET_DELTA_POSITION) + 1;
+    }
+
+    /** Returns the offset after the batch. */
+    public static long getEndOffset(ByteBuffer buffer, int position) {
+        return getBaseOffset(buffer, position) + getOffsetCount(buffer, position);
+    }
+
+    public static long getMaxTimestampMs(ByteBuffer buffer, int position) {
+        return buffer.getLong(position + MAX_TIMESTAMP_POSITION);
+    }
+
+    public static long getProducerId(ByteBuffer buffer, int position) {
+        return buffer.getLong(position + PRODUCER_ID_POSITION);
+    }
+
+    public static short getProducerEpoch(ByteBuffer buffer, int position) {
+        return buffer.getShort(position + PRODUCER_EPOCH_POSITION);
+    }
+
+    public static int getFirstSequence(ByteBuffer buffer, int position) {
+        return buffer.getInt(position + FIRST_SEQUENCE_POSITION);
+    }
+
+    /** Sets the two fields that the leader assigns, which the batch CRC does not cover. */
+    public static void assignPosition(ByteBuffer buffer, int position, long baseOffset, int leaderEpoch) {
+        buffer.putLong(position, baseOffset).putInt(position + LEADER_EPOCH_POSITION, leaderEpoch);
+    }
+
+    /** Returns the offset after the last of the whole batches that remain in {@code batches}, at least one. */
+    public static long findEndOffset(ByteBuffer batches) {
+        int position = batches.position();
+        while (position + getBatchSize(batches, position) < batches.limit()) {
+            position += getBatchSize(batches, position);
+        }
+        return getEndOffset(batches, position);
+    }
+}

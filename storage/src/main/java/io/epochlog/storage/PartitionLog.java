@@ -1,0 +1,106 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's records, epoch history and producer state. Confined to the state thread; no method blocks, and no
+ * callback runs inside a call. Every callback runs exactly once.
+ *
+ * <p>Invariant: {@code logStartOffset <= highWatermark <= logEndOffset}. The high watermark and the log end lie on
+ * batch boundaries. Batches are in Kafka's wire format, magic 2.
+ */
+public interface PartitionLog {
+    PartitionId getPartitionId();
+
+    long getLogStartOffset();
+
+    /** Returns the highest offset known to be committed. After a restart it may be lower than before. */
+    long getHighWatermark();
+
+    long getLogEndOffset();
+
+    /** Returns the last epoch of the history and the log end offset. */
+    LogPosition getEndPosition();
+
+    /**
+     * Returns the longest prefix of the current log, history entries included, that survives a power loss. A truncation
+     * lowers it at once, and completions of truncated writes never raise it (R1).
+     */
+    LogPosition getDurablePosition();
+
+    /** Returns a live view. */
+    EpochHistory getEpochHistory();
+
+    long getSizeBytes();
+
+    /** Appends a history entry at the log end. {@code epoch} is above the last one. */
+    void startEpoch(int epoch);
+
+    /** Classifies the next batch of a producer against the whole log, committed or not. */
+    SequenceCheck checkSequence(long producerId, short producerEpoch, int firstSequence, int recordCount);
+
+    /** Reads a spilled producer entry. Inside {@code onLoaded}, {@link #checkSequence} does not answer NotLoaded for it. */
+    void loadProducer(long producerId, Runnable onLoaded);
+
+    /**
+     * Copies whole, validated batches to the log end, and updates the producer state. Their base offsets continue the
+     * log, and their partition leader epoch is the last of the history. The buffer's position does not change.
+     */
+    void append(ByteBuffer batches);
+
+    /**
+     * Removes, in one WAL entry, the history entries above {@code position.epoch()} and the records and producer state
+     * from {@code position.offset()}, so that the end position equals {@code position}, a position of this log that is
+     * not below the log start. The high watermark is lowered if necessary, which only a forced election needs.
+     *
+     * @param quarantine whether the removed records are first saved durably to a quarantine file (R9)
+     * @param onApplied runs once the change is visible, not necessarily durable; the caller makes no other change to
+     *     this log until then, except to delete it
+     */
+    void truncate(LogPosition position, boolean quarantine, Runnable onApplied);
+
+    /** Raises the high watermark, if {@code offset} is higher. It may pass the durable position. */
+    void advanceHighWatermark(long offset);
+
+    /** Raises the log start, if {@code offset} is higher; it is at most the high watermark, and can be inside a batch. */
+    void advanceLogStart(long offset);
+
+    /**
+     * Returns the log start that the limits call for (-1 means no limit), at most the high watermark (R11). Age is
+     * measured by the broker's clock at append, not by record timestamps.
+     */
+    long findRetentionOffset(long retentionMs, long retentionBytes);
+
+    /**
+     * Returns a heap copy of whole batches, from the one that contains {@code offset} up to {@code endOffset} or {@code
+     * maxBytes} but at least one, or null if the first is not in memory. Requires {@code logStartOffset <= offset <
+     * endOffset <= logEndOffset}, with {@code endOffset} on a batch boundary.
+     */
+    @Nullable
+    ByteBuffer readCached(long offset, long endOffset, int maxBytes);
+
+    /**
+     * Like {@link #readCached}, from wherever the batches are, with checksums verified. The result is empty if the log
+     * was meanwhile truncated, deleted or advanced past {@code offset}, or if the data is damaged.
+     */
+    void read(long offset, long endOffset, int maxBytes, Consumer<ByteBuffer> callback);
+
+    /**
+     * Finds the first record from the log start to the high watermark whose timestamp is at least {@code timestampMs},
+     * or with {@link TimestampLookup#MAX_TIMESTAMP} the first with the largest timestamp.
+     */
+    void findOffsetByTimestamp(long timestampMs, Consumer<TimestampLookup> callback);
+
+    /** Captures the state as of the log start (R11). The result is null if a concurrent change interfered. */
+    void createSnapshot(Consumer<@Nullable LogSnapshot> callback);
+
+    /**
+     * Atomically replaces the whole log by an empty one whose start, high watermark and end are the snapshot's offset.
+     * The parameters {@code quarantine} and {@code onApplied} are as in {@link #truncate}.
+     */
+    void installSnapshot(LogSnapshot snapshot, boolean quarantine, Runnable onApplied);
+}
