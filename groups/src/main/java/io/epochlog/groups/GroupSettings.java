@@ -1,0 +1,32 @@
+package io.epochlog.groups;
+
+/**
+ * Sizes and intervals of the group coordinator.
+ *
+ * @param offsetsPartitionCount the partition count with which the offsets topic is created
+ * @param minSessionTimeoutMs the lowest session timeout that a classic member may request
+ * @param maxSessionTimeoutMs the highest session timeout that a classic member may request
+ * @param initialRebalanceDelayMs how long an empty classic group waits for further members after each join
+ * @param consumerSessionTimeoutMs the session timeout of KIP-848 members
+ * @param consumerHeartbeatIntervalMs the heartbeat interval of KIP-848 members
+ * @param assignmentIntervalMs the minimum interval between two assignments of one KIP-848 group
+ * @param maxBatchBytes the size limit of a batch of the offsets log, unless it holds a single record
+ * @param compactionMinBytes the offsets log of a partition is not compacted below this size
+ * @param handOffIntervalMs the interval at which a busy thread passes work to the other thread
+ * @param reloadBackoffMs the delay between a failed append or read and the next load
+ */
+public record GroupSettings(
+        int offsetsPartitionCount,
+        int minSessionTimeoutMs,
+        int maxSessionTimeoutMs,
+        int initialRebalanceDelayMs,
+        int consumerSessionTimeoutMs,
+        int consumerHeartbeatIntervalMs,
+        int assignmentIntervalMs,
+        int maxBatchBytes,
+        int compactionMinBytes,
+        int handOffIntervalMs,
+        int reloadBackoffMs) {
+    public static final GroupSettings DEFAULTS =
+            new GroupSettings(16, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1 << 20, 4 << 20, 2, 100);
+}
