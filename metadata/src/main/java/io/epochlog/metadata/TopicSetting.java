@@ -1,19 +1,104 @@
 package io.epochlog.metadata;
 
-/** The catalog of topic settings. */
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog of topic settings, under Kafka's names. */
 public enum TopicSetting {
-    RETENTION_MS("retention.ms", "-1"),
-    RETENTION_BYTES("retention.bytes", "-1"),
-    MIN_INSYNC_REPLICAS("min.insync.replicas", "2"),
-    MAX_MESSAGE_BYTES("max.message.bytes", "1048588"),
-    REQUIRE_IDEMPOTENCE("require.idempotence", "true");
+    RETENTION_MS(
+            "retention.ms",
+            "-1",
+            -1,
+            Long.MAX_VALUE,
+            "Milliseconds after which records may be deleted; -1 for no limit."),
+    RETENTION_BYTES(
+            "retention.bytes",
+            "-1",
+            -1,
+            Long.MAX_VALUE,
+            "Bytes per partition above which the oldest records may be deleted; -1 for no limit."),
+    MIN_INSYNC_REPLICAS(
+            "min.insync.replicas",
+            "2",
+            2,
+            Short.MAX_VALUE,
+            "Writes are refused while fewer replicas are in sync; at least 2."),
+    MAX_MESSAGE_BYTES(
+            "max.message.bytes", "1048588", 61, 16 << 20, "The largest record batch, in bytes; at most 16 MiB."),
+    REQUIRE_IDEMPOTENCE(
+            "require.idempotence",
+            "true",
+            List.of("true", "false"),
+            "Whether batches without a producer ID are refused."),
+    CLEANUP_POLICY("cleanup.policy", "delete", List.of("delete"), "Only delete: key compaction is not supported."),
+    COMPRESSION_TYPE(
+            "compression.type",
+            "producer",
+            List.of("producer"),
+            "Only producer: batches keep the producer's compression."),
+    MESSAGE_TIMESTAMP_TYPE(
+            "message.timestamp.type",
+            "CreateTime",
+            List.of("CreateTime"),
+            "Only CreateTime: records keep the producer's timestamps."),
+    UNCLEAN_LEADER_ELECTION_ENABLE(
+            "unclean.leader.election.enable",
+            "false",
+            List.of("false"),
+            "Only false: an unclean election needs an operator's command.");
+
+    private static final int MAX_QUOTED_LENGTH = 100;
 
     private final String key;
     private final String defaultValue;
+    private final long minimum;
+    private final long maximum;
 
-    TopicSetting(String key, String defaultValue) {
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final List<String> choices;
+
+    private final String description;
+
+    TopicSetting(String key, String defaultValue, long minimum, long maximum, String description) {
+        this(key, defaultValue, minimum, maximum, List.of(), description);
+    }
+
+    TopicSetting(String key, String defaultValue, List<String> choices, String description) {
+        this(key, defaultValue, 0, 0, choices, description);
+    }
+
+    TopicSetting(
+            String key, String defaultValue, long minimum, long maximum, List<String> choices, String description) {
         this.key = key;
         this.defaultValue = defaultValue;
+        this.minimum = minimum;
+        this.maximum = maximum;
+        this.choices = choices;
+        this.description = description;
+    }
+
+    public static @Nullable TopicSetting findByKey(String key) {
+        return Arrays.stream(values())
+                .filter(setting -> setting.key.equals(key))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the setting, or throws an {@link IllegalArgumentException} that suggests the nearest key. */
+    public static TopicSetting getByKey(String key) {
+        TopicSetting setting = findByKey(key.strip());
+        if (setting != null) {
+            return setting;
+        }
+        String shortKey = abbreviateText(key);
+        List<String> keys = Arrays.stream(values()).map(TopicSetting::getKey).toList();
+        String nearestKey =
+                Collections.min(keys, Comparator.comparingInt(known -> computeEditDistance(shortKey, known)));
+        throw new IllegalArgumentException("unknown topic setting '" + shortKey + "'; the nearest is '" + nearestKey
+                + "' (supported: " + String.join(", ", keys) + ")");
     }
 
     public String getKey() {
@@ -22,5 +107,54 @@ public enum TopicSetting {
 
     public String getDefaultValue() {
         return defaultValue;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+
+    /** Returns the canonical form of {@code value}, or throws an {@link IllegalArgumentException} that names the cause. */
+    public String normalizeValue(String value) {
+        String stripped = value.strip();
+        if (!choices.isEmpty()) {
+            return choices.stream()
+                    .filter(stripped::equalsIgnoreCase)
+                    .findFirst()
+                    .orElseThrow(() -> createValueError(value, String.join(" or ", choices)));
+        }
+        String expected = "an integer from " + minimum + " to " + maximum;
+        try {
+            long number = Long.parseLong(stripped);
+            if (number < minimum || number > maximum) {
+                throw createValueError(value, expected);
+            }
+            return Long.toString(number);
+        } catch (NumberFormatException e) {
+            throw createValueError(value, expected);
+        }
+    }
+
+    private IllegalArgumentException createValueError(String value, String expected) {
+        return new IllegalArgumentException(
+                key + "='" + abbreviateText(value) + "' is invalid: expected " + expected + ". " + description);
+    }
+
+    private static String abbreviateText(String text) {
+        return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+    }
+
+    private static int computeEditDistance(String left, String right) {
+        int[] distances = new int[right.length() + 1];
+        Arrays.setAll(distances, column -> column);
+        for (int row = 1; row <= left.length(); row++) {
+            int diagonal = distances[0];
+            distances[0] = row;
+            for (int column = 1; column <= right.length(); column++) {
+                int substitution = diagonal + (left.charAt(row - 1) == right.charAt(column - 1) ? 0 : 1);
+                diagonal = distances[column];
+                distances[column] = Math.min(substitution, Math.min(distances[column], distances[column - 1]) + 1);
+            }
+        }
+        return distances[right.length()];
     }
 }

@@ -1,8 +1,12 @@
 package io.epochlog.metadata.control;
 
 import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** The answer to a {@link ControllerRequest}. Any request can be answered with {@link Failure}. */
@@ -23,4 +27,27 @@ public sealed interface ControllerReply {
     /** The requested epoch, its parent and so on, for a bounded number of steps. Empty if the epoch never started. */
     @WireTag(5)
     record Lineage(List<LineageEntry> entries) implements ControllerReply {}
+
+    /** {@code recoveries} lists the leaderless partitions, up to 1,000 of {@code recoveryCount}. */
+    @WireTag(6)
+    record ControllerStatus(
+            int activeControllerId,
+            Map<Integer, Endpoint> controllers,
+            long metadataIndex,
+            int recoveryCount,
+            List<RecoveryStatus> recoveries)
+            implements ControllerReply {}
+
+    /**
+     * A pending recovery election (R8).
+     *
+     * @param positions the reports so far, by broker ID
+     * @param credibleBrokerIds the replicas whose report is, or would be, credible
+     * @param missingBrokerIds the replicas that have neither reported nor been declared lost
+     */
+    record RecoveryStatus(
+            PartitionId partitionId,
+            Map<Integer, LogPosition> positions,
+            List<Integer> credibleBrokerIds,
+            List<Integer> missingBrokerIds) {}
 }

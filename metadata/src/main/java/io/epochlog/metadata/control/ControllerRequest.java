@@ -51,4 +51,43 @@ public sealed interface ControllerRequest {
 
     @WireTag(8)
     record ElectPreferredLeader(PartitionId partitionId) implements ControllerRequest {}
+
+    /**
+     * Increases a topic's partition count to {@code newCount}.
+     *
+     * @param currentCount the count in the sender's image, which makes a resend idempotent
+     * @param assignments the replicas of each added partition, or empty for automatic placement
+     */
+    @WireTag(9)
+    record AddPartitions(
+            UUID topicId, int currentCount, int newCount, List<List<Integer>> assignments, boolean validateOnly)
+            implements ControllerRequest {}
+
+    /** Resets {@code resetKeys} to their defaults, then applies {@code settings}. Other keys keep their values. */
+    @WireTag(10)
+    record AlterTopicSettings(UUID topicId, Map<String, String> settings, List<String> resetKeys, boolean validateOnly)
+            implements ControllerRequest {}
+
+    /** Starts a reassignment (R12), replacing one in progress. The reply does not wait for its completion. */
+    @WireTag(11)
+    record Reassign(PartitionId partitionId, List<Integer> targetReplicas) implements ControllerRequest {}
+
+    /** Starts a reassignment back to the replicas that the partition had before the one in progress. */
+    @WireTag(12)
+    record CancelReassignment(PartitionId partitionId) implements ControllerRequest {}
+
+    /** Sets {@code BrokerState.draining} until the broker's next start, and moves its leaderships. */
+    @WireTag(13)
+    record SetDraining(int brokerId, boolean draining) implements ControllerRequest {}
+
+    /**
+     * Reassigns all of a broker's replicas to other brokers. Once it has none and is not live, its registration is
+     * removed.
+     */
+    @WireTag(14)
+    record Decommission(int brokerId) implements ControllerRequest {}
+
+    /** Answered with {@code ControllerStatus}. */
+    @WireTag(15)
+    record DescribeControllers() implements ControllerRequest {}
 }
