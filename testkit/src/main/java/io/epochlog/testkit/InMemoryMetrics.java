@@ -1,0 +1,55 @@
+package io.epochlog.testkit;
+
+import io.epochlog.runtime.Metrics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/** Metrics that a single-threaded test reads back. Registering a gauge again replaces it. */
+public final class InMemoryMetrics implements Metrics {
+    private final Map<String, Count> counts = new TreeMap<>();
+    private final Map<String, LongSupplier> gauges = new TreeMap<>();
+
+    @Override
+    public Counter createCounter(String name, String help) {
+        return counts.computeIfAbsent(name, _ -> new Count());
+    }
+
+    @Override
+    public Histogram createHistogram(String name, String help) {
+        Counter sampleCount = createCounter(name, help);
+        return _ -> sampleCount.increment();
+    }
+
+    @Override
+    public void registerGauge(String name, String help, LongSupplier value) {
+        gauges.put(name, value);
+    }
+
+    /** Returns a counter's value or a histogram's sample count, or 0 if {@code name} was never created. */
+    public long getCount(String name) {
+        Count count = counts.get(name);
+        return count == null ? 0 : count.value;
+    }
+
+    /** Returns {@link #getCount} of every counter and histogram, sorted by name. */
+    public Map<String, Long> getCounts() {
+        Map<String, Long> values = new TreeMap<>();
+        counts.forEach((name, count) -> values.put(name, count.value));
+        return values;
+    }
+
+    public long readGauge(String name) {
+        return Objects.requireNonNull(gauges.get(name), name).getAsLong();
+    }
+
+    private static final class Count implements Counter {
+        private long value;
+
+        @Override
+        public void add(long amount) {
+            value += amount;
+        }
+    }
+}

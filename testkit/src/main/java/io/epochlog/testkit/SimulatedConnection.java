@@ -1,0 +1,209 @@
+package io.epochlog.testkit;
+
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerNetwork;
+import io.epochlog.runtime.network.PeerService;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection, with the segments that it has sent and that have not arrived. */
+final class SimulatedConnection implements PeerConnection {
+    private static final byte POISON = (byte) 0xDB;
+
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final SimulatedProcess process;
+    private final int remoteNodeId;
+    private final ArrayDeque<Segment> inFlight = new ArrayDeque<>();
+    private @Nullable SimulatedConnection remoteEnd;
+    private @Nullable PeerListener listener;
+    private boolean closed;
+    private boolean endOfStreamQueued;
+    private boolean blackholed;
+    private boolean deliveryScheduled;
+
+    SimulatedConnection(Simulation simulation, SimulatedProcess process, int remoteNodeId) {
+        this.simulation = simulation;
+        this.network = simulation.getNetwork();
+        this.process = process;
+        this.remoteNodeId = remoteNodeId;
+    }
+
+    @Override
+    public int getRemoteNodeId() {
+        return remoteNodeId;
+    }
+
+    @Override
+    public void send(ByteBuffer message) {
+        Invariants.checkState(
+                message.remaining() <= PeerNetwork.MAX_MESSAGE_BYTES, "messageBytes=%d", message.remaining());
+        if (!closed && !endOfStreamQueued) {
+            enqueueSegment(message.slice());
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        enqueueEndOfStream();
+    }
+
+    int getLocalNodeId() {
+        return process.getNode().getNodeId();
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    long getInFlightBytes() {
+        return inFlight.stream()
+                .mapToLong(segment ->
+                        segment.message() == null ? 0 : segment.message().remaining())
+                .sum();
+    }
+
+    void setListener(PeerListener listener) {
+        this.listener = listener;
+    }
+
+    void accept(SimulatedConnection client, PeerService service) {
+        remoteEnd = client;
+        client.remoteEnd = this;
+        process.getStateLoop().execute(() -> {
+            Function<PeerConnection, PeerListener> acceptor = process.findAcceptor(service);
+            if (acceptor == null) {
+                close();
+            } else {
+                listener = acceptor.apply(this);
+            }
+        });
+        client.scheduleDelivery();
+    }
+
+    void failHandshake(CloseReason reason) {
+        network.removeConnection(this);
+        process.getStateLoop().scheduleNanos(network.drawDelayNanos(), () -> notifyClose(reason));
+    }
+
+    /** Ends this side because its process stopped. */
+    void abort(boolean notifiesPeer) {
+        closed = true;
+        if (!endOfStreamQueued) {
+            dropSuffix();
+            if (notifiesPeer) {
+                enqueueEndOfStream();
+            }
+        }
+    }
+
+    void reset() {
+        if (remoteEnd != null && !endOfStreamQueued) {
+            dropSuffix();
+            enqueueEndOfStream();
+        }
+    }
+
+    void blackhole() {
+        if (remoteEnd != null) {
+            blackholed = true;
+            inFlight.clear();
+            network.removeConnection(this);
+        }
+    }
+
+    void scheduleDelivery() {
+        Segment next = inFlight.peek();
+        if (next != null && remoteEnd != null && !deliveryScheduled) {
+            deliveryScheduled = true;
+            simulation.scheduleNanos(next.arrivalNanos() - simulation.getNowNanos(), this::deliverSegment);
+        }
+    }
+
+    private void dropSuffix() {
+        int survivorCount = network.drawSurvivorCount(inFlight.size());
+        while (inFlight.size() > survivorCount) {
+            inFlight.removeLast();
+        }
+    }
+
+    private void enqueueEndOfStream() {
+        if (!endOfStreamQueued) {
+            endOfStreamQueued = true;
+            enqueueSegment(null);
+        }
+    }
+
+    private void enqueueSegment(@Nullable ByteBuffer message) {
+        if (!blackholed) {
+            inFlight.add(new Segment(simulation.getNowNanos() + network.drawDelayNanos(), message));
+            scheduleDelivery();
+        }
+    }
+
+    private void deliverSegment() {
+        deliveryScheduled = false;
+        if (inFlight.isEmpty() || network.isBlocked(getLocalNodeId(), remoteNodeId)) {
+            return;
+        }
+        ByteBuffer message = inFlight.remove().message();
+        if (message == null) {
+            network.removeConnection(this);
+        }
+        Objects.requireNonNull(remoteEnd).receiveSegment(message);
+        scheduleDelivery();
+    }
+
+    private void receiveSegment(@Nullable ByteBuffer message) {
+        if (!process.isAlive()) {
+            // A host that is up answers a segment for an unknown connection with a reset.
+            if (process.getNode().isPowered()) {
+                enqueueEndOfStream();
+            } else if (message == null) {
+                network.removeConnection(this);
+            }
+        } else if (message == null) {
+            process.getStateLoop().execute(() -> notifyClose(CloseReason.CLOSED));
+        } else {
+            process.getStateLoop().execute(() -> notifyMessage(message));
+        }
+    }
+
+    private void notifyMessage(ByteBuffer message) {
+        if (closed) {
+            return;
+        }
+        byte[] copy = new byte[message.remaining()];
+        message.get(copy);
+        network.recordDelivery(copy.length);
+        try {
+            Objects.requireNonNull(listener).handleMessage(ByteBuffer.wrap(copy));
+        } catch (MalformedDataException e) {
+            notifyClose(CloseReason.CLOSED);
+        }
+        Arrays.fill(copy, POISON);
+    }
+
+    private void notifyClose(CloseReason reason) {
+        if (!closed) {
+            close();
+            Objects.requireNonNull(listener).handleClose(reason);
+        }
+    }
+
+    /** A message, or the end of the stream if {@code message} is null. */
+    private record Segment(long arrivalNanos, @Nullable ByteBuffer message) {}
+}

@@ -1,0 +1,339 @@
+package io.epochlog.testkit;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** An in-memory {@link Disk} with the weakest guarantees that the interface allows, for one thread. */
+public final class SimulatedDisk implements Disk {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final RandomGenerator random;
+    private final DirectoryTree tree = new DirectoryTree();
+    private long capacityBytes = 1L << 40;
+    private long usedBytes;
+    private long operationCount;
+    private long syncCount;
+    private long crashOperationCount = NEVER;
+    private boolean failsNextSync;
+    private int processGeneration;
+    private int openFileCount;
+
+    public SimulatedDisk(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /**
+     * Lets {@code count} more modifying operations succeed. Later ones throw {@link SimulatedCrashError} until {@link
+     * #losePower} or {@link #closeAllFiles}.
+     */
+    public void crashAfterOperations(long count) {
+        crashOperationCount = operationCount + count;
+    }
+
+    /** Fails the next file sync. As on Linux, the affected writes stay readable but a later sync does not save them. */
+    public void failNextSync() {
+        failsNextSync = true;
+    }
+
+    /** Cancels {@link #crashAfterOperations} and {@link #failNextSync}. */
+    public void clearFaults() {
+        crashOperationCount = NEVER;
+        failsNextSync = false;
+    }
+
+    /** Makes writes fail that would grow the sum of all file sizes beyond {@code capacityBytes}. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Models the end of a process: open files become invalid, pending faults are cleared and no data is lost. */
+    public void closeAllFiles() {
+        processGeneration++;
+        openFileCount = 0;
+        clearFaults();
+    }
+
+    /** Closes all files, and loses or tears a random part of the unsynced writes and directory operations. */
+    public void losePower() {
+        tree.losePower(random);
+        handleContentReplaced();
+    }
+
+    /** Removes everything, as when the disk is replaced. */
+    public void wipe() {
+        restoreSnapshot(new Snapshot());
+    }
+
+    /** Copies the visible content. */
+    public Snapshot captureSnapshot() {
+        Snapshot snapshot = new Snapshot();
+        snapshot.tree.replaceEntries(tree.getEntries());
+        return snapshot;
+    }
+
+    /** Closes all files and rolls the content back to {@code snapshot}, which may come from another disk. */
+    public void restoreSnapshot(Snapshot snapshot) {
+        tree.replaceEntries(snapshot.tree.getEntries());
+        handleContentReplaced();
+    }
+
+    public void flipBit(String path, long bitIndex) {
+        Objects.requireNonNull(tree.getEntries().get(path), path).flipBit(bitIndex);
+    }
+
+    /** Flips one bit in a non-empty file whose path starts with {@code pathPrefix}, and returns that path. */
+    public Optional<String> flipRandomBit(String pathPrefix) {
+        List<String> paths = listFiles(pathPrefix).stream()
+                .filter(path -> getFileSize(path) > 0)
+                .toList();
+        if (paths.isEmpty()) {
+            return Optional.empty();
+        }
+        String path = paths.get(random.nextInt(paths.size()));
+        flipBit(path, random.nextLong(getFileSize(path) * 8));
+        return Optional.of(path);
+    }
+
+    /** Returns the sorted paths that start with {@code pathPrefix}, of files at any depth. */
+    public List<String> listFiles(String pathPrefix) {
+        return tree.getEntries().keySet().stream()
+                .filter(path -> path.startsWith(pathPrefix) && !tree.isDirectory(path))
+                .toList();
+    }
+
+    public long getFileSize(String path) {
+        return Objects.requireNonNull(tree.getEntries().get(path), path).getSize();
+    }
+
+    /** Returns the number of creations, writes, truncations, syncs, renames and deletions so far. */
+    public long getOperationCount() {
+        return operationCount;
+    }
+
+    public long getSyncCount() {
+        return syncCount;
+    }
+
+    public int getOpenFileCount() {
+        return openFileCount;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
+    @Override
+    public DiskFile open(String path) throws IOException {
+        return new OpenFile(findOrCreateFile(path), false);
+    }
+
+    @Override
+    public DiskFile openDirect(String path) throws IOException {
+        return new OpenFile(findOrCreateFile(path), true);
+    }
+
+    @Override
+    public ByteBuffer allocateAligned(int sizeBytes) {
+        return ByteBuffer.allocate(sizeBytes);
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return path.isEmpty() || tree.getEntries().containsKey(path);
+    }
+
+    @Override
+    public List<String> listDirectory(String directory) {
+        return tree.listDirectory(directory);
+    }
+
+    @Override
+    public void createDirectories(String directory) throws IOException {
+        if (!exists(directory)) {
+            createDirectories(DirectoryTree.getParent(directory));
+            countOperation();
+            tree.moveInode(new Inode(true), null, directory);
+        }
+        requireDirectory(directory);
+    }
+
+    @Override
+    public void syncDirectory(String directory) throws IOException {
+        requireDirectory(directory);
+        countOperation();
+        tree.syncDirectory(directory);
+    }
+
+    @Override
+    public void rename(String source, String target) throws IOException {
+        Inode inode = tree.getEntries().get(source);
+        if (inode == null || inode.isDirectory()) {
+            throw new NoSuchFileException(source);
+        }
+        requireDirectory(DirectoryTree.getParent(target));
+        countOperation();
+        tree.moveInode(inode, source, target);
+        recomputeUsedBytes();
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        Inode inode = tree.getEntries().get(path);
+        if (inode == null) {
+            return;
+        }
+        if (inode.isDirectory() && !listDirectory(path).isEmpty()) {
+            throw new DirectoryNotEmptyException(path);
+        }
+        countOperation();
+        tree.moveInode(inode, path, null);
+        recomputeUsedBytes();
+    }
+
+    @Override
+    public long getUsableBytes() {
+        return Math.max(0, capacityBytes - usedBytes);
+    }
+
+    @Override
+    public long getTotalBytes() {
+        return capacityBytes;
+    }
+
+    private Inode findOrCreateFile(String path) throws IOException {
+        if (tree.isDirectory(path)) {
+            throw new FileSystemException(path, null, "Is a directory");
+        }
+        Inode inode = tree.getEntries().get(path);
+        if (inode == null) {
+            requireDirectory(DirectoryTree.getParent(path));
+            countOperation();
+            inode = new Inode(false);
+            tree.moveInode(inode, null, path);
+        }
+        return inode;
+    }
+
+    private void requireDirectory(String directory) throws NoSuchFileException {
+        if (!tree.isDirectory(directory)) {
+            throw new NoSuchFileException(directory);
+        }
+    }
+
+    private void countOperation() {
+        if (operationCount >= crashOperationCount) {
+            throw new SimulatedCrashError();
+        }
+        operationCount++;
+    }
+
+    private void handleContentReplaced() {
+        closeAllFiles();
+        recomputeUsedBytes();
+    }
+
+    private void recomputeUsedBytes() {
+        usedBytes =
+                tree.getEntries().values().stream().mapToLong(Inode::getSize).sum();
+    }
+
+    /** An immutable copy of a disk's content. */
+    public static final class Snapshot {
+        private final DirectoryTree tree = new DirectoryTree();
+
+        private Snapshot() {}
+    }
+
+    private final class OpenFile implements DiskFile {
+        private final Inode inode;
+        private final boolean direct;
+        private final int generation = processGeneration;
+        private boolean closed;
+
+        OpenFile(Inode inode, boolean direct) {
+            this.inode = inode;
+            this.direct = direct;
+            openFileCount++;
+        }
+
+        @Override
+        public int read(ByteBuffer target, long position) throws IOException {
+            checkAccess(target, position);
+            return inode.read(target, position);
+        }
+
+        @Override
+        public void write(ByteBuffer source, long position) throws IOException {
+            checkAccess(source, position);
+            countOperation();
+            int previousSize = inode.getSize();
+            if (position + source.remaining() - previousSize > getUsableBytes()) {
+                throw new InjectedIoException("No space left on device");
+            }
+            inode.write(source, Math.toIntExact(position));
+            usedBytes += inode.getSize() - previousSize;
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            checkOpen();
+            return inode.getSize();
+        }
+
+        @Override
+        public void truncate(long sizeBytes) throws IOException {
+            checkOpen();
+            countOperation();
+            inode.truncate(sizeBytes);
+            recomputeUsedBytes();
+        }
+
+        @Override
+        public void sync() throws IOException {
+            checkOpen();
+            countOperation();
+            syncCount++;
+            if (failsNextSync) {
+                failsNextSync = false;
+                inode.syncPartially(random);
+                throw new InjectedIoException("Input/output error");
+            }
+            inode.sync();
+        }
+
+        @Override
+        public void close() {
+            if (!closed && generation == processGeneration) {
+                openFileCount--;
+            }
+            closed = true;
+        }
+
+        private void checkOpen() throws ClosedChannelException {
+            if (closed || generation != processGeneration) {
+                throw new ClosedChannelException();
+            }
+        }
+
+        @SuppressWarnings("ByteBufferBackingArray")
+        private void checkAccess(ByteBuffer buffer, long position) throws IOException {
+            checkOpen();
+            int address = buffer.position() + (buffer.hasArray() ? buffer.arrayOffset() : 0);
+            if (position < 0 || (direct && (position | address | buffer.remaining()) % BLOCK_SIZE != 0)) {
+                throw new AssertionError("invalid or unaligned access: position=" + position + ", bufferOffset="
+                        + address + ", length=" + buffer.remaining());
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.epochlog.testkit;
+
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** The links between nodes. Connections are reliable and FIFO, like TCP: faults delay messages or end the stream. */
+public final class SimulatedNetwork {
+    /** Time after which a connection attempt that got no response ends as {@link CloseReason#CLOSED}. */
+    public static final long CONNECT_TIMEOUT_MS = 3_000;
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private long minDelayNanos = 50_000;
+    private long maxDelayNanos = 500_000;
+    private long deliveredMessageCount;
+    private long deliveredBytes;
+
+    SimulatedNetwork(Simulation simulation, RandomGenerator random) {
+        this.simulation = simulation;
+        this.random = random;
+    }
+
+    /** Sets the range of the one-way delay. */
+    public void setDelayNanos(long minDelayNanos, long maxDelayNanos) {
+        this.minDelayNanos = minDelayNanos;
+        this.maxDelayNanos = maxDelayNanos;
+    }
+
+    /** Holds what {@code sourceId} sends to {@code targetId}. No connection between them can be established. */
+    public void blockLink(int sourceId, int targetId) {
+        blockedLinks.add(new Link(sourceId, targetId));
+    }
+
+    /** Blocks both directions. */
+    public void partition(int firstId, int secondId) {
+        blockLink(firstId, secondId);
+        blockLink(secondId, firstId);
+    }
+
+    /** Delivers what {@link #blockLink} held. Call {@link #resetConnections} first to lose it instead. */
+    public void unblockLink(int sourceId, int targetId) {
+        blockedLinks.remove(new Link(sourceId, targetId));
+        connections.forEach(SimulatedConnection::scheduleDelivery);
+    }
+
+    public void unblockAllLinks() {
+        blockedLinks.clear();
+        connections.forEach(SimulatedConnection::scheduleDelivery);
+    }
+
+    /** Closes the connections between two nodes and loses a suffix of the messages in flight. */
+    public void resetConnections(int firstId, int secondId) {
+        findConnections(firstId, secondId).forEach(SimulatedConnection::reset);
+    }
+
+    /** Makes the existing connections between two nodes silent forever. New connections work. */
+    public void blackholeConnections(int firstId, int secondId) {
+        findConnections(firstId, secondId).forEach(SimulatedConnection::blackhole);
+    }
+
+    public long getDeliveredMessageCount() {
+        return deliveredMessageCount;
+    }
+
+    public long getDeliveredBytes() {
+        return deliveredBytes;
+    }
+
+    /** Returns the bytes that were sent but have not arrived, to check flow control. */
+    public long getInFlightBytes() {
+        return connections.stream()
+                .mapToLong(SimulatedConnection::getInFlightBytes)
+                .sum();
+    }
+
+    PeerConnection connect(
+            SimulatedProcess process, int targetId, Endpoint endpoint, PeerService service, PeerListener listener) {
+        SimulatedConnection client = new SimulatedConnection(simulation, process, targetId);
+        client.setListener(listener);
+        connections.add(client);
+        long deadlineMs = simulation.getNowMs() + CONNECT_TIMEOUT_MS;
+        simulation.scheduleNanos(drawDelayNanos(), () -> attemptHandshake(client, endpoint, service, deadlineMs));
+        return client;
+    }
+
+    void handleProcessStop(SimulatedProcess process, boolean notifiesPeers) {
+        for (SimulatedConnection connection : List.copyOf(connections)) {
+            if (connection.getProcess().equals(process)) {
+                connection.abort(notifiesPeers);
+            }
+        }
+    }
+
+    void removeConnection(SimulatedConnection connection) {
+        connections.remove(connection);
+    }
+
+    boolean isBlocked(int sourceId, int targetId) {
+        return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sourceId, targetId));
+    }
+
+    long drawDelayNanos() {
+        return random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    int drawSurvivorCount(int messageCount) {
+        return random.nextInt(messageCount + 1);
+    }
+
+    void recordDelivery(int sizeBytes) {
+        deliveredMessageCount++;
+        deliveredBytes += sizeBytes;
+        simulation.recordTrace(sizeBytes);
+    }
+
+    private void attemptHandshake(SimulatedConnection client, Endpoint endpoint, PeerService service, long deadlineMs) {
+        int sourceId = client.getLocalNodeId();
+        SimulatedNode target = simulation.getNode(client.getRemoteNodeId());
+        if (client.isClosed()) {
+            removeConnection(client);
+        } else if (target.isPowered()
+                && !isBlocked(sourceId, target.getNodeId())
+                && !isBlocked(target.getNodeId(), sourceId)) {
+            SimulatedProcess process = target.findProcessAt(endpoint);
+            if (process == null) {
+                client.failHandshake(CloseReason.REFUSED);
+            } else {
+                SimulatedConnection server = new SimulatedConnection(simulation, process, sourceId);
+                connections.add(server);
+                server.accept(client, service);
+            }
+        } else if (simulation.getNowMs() >= deadlineMs) {
+            client.failHandshake(CloseReason.CLOSED);
+        } else {
+            // Linux retransmits an unanswered SYN after one second.
+            simulation.scheduleMs(1_000, () -> attemptHandshake(client, endpoint, service, deadlineMs));
+        }
+    }
+
+    private List<SimulatedConnection> findConnections(int firstId, int secondId) {
+        Set<Link> links = new HashSet<>(List.of(new Link(firstId, secondId), new Link(secondId, firstId)));
+        return connections.stream()
+                .filter(end -> links.contains(new Link(end.getLocalNodeId(), end.getRemoteNodeId())))
+                .toList();
+    }
+
+    private record Link(int sourceId, int targetId) {}
+}

@@ -1,0 +1,164 @@
+package io.epochlog.testkit;
+
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.Endpoint;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine: a disk and metrics that outlive its processes, and at most one running process.
+ *
+ * <p>A {@link SimulatedCrashError} that escapes a task is a power loss or a kill, an {@link InjectedIoException} stops
+ * the process, and any other exception fails the test.
+ */
+public final class SimulatedNode {
+    /** The name of {@link NodeRuntime#loop} for {@link #stallLoops}. */
+    public static final String STATE_THREAD_NAME = "state";
+
+    private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+    private static final long MAX_CLOCK_ORIGIN_NANOS = TimeUnit.DAYS.toNanos(1);
+
+    private final Simulation simulation;
+    private final int nodeId;
+    private final SplittableRandom random;
+    private final SimulatedDisk disk;
+    private final InMemoryMetrics metrics = new InMemoryMetrics();
+    private @Nullable SimulatedProcess process;
+    private @Nullable Endpoint endpoint;
+    private Runnable stopListener = () -> {};
+    private boolean powered = true;
+    private long wallClockOffsetMs;
+    private long maxThreadDelayNanos = 1_000_000;
+
+    SimulatedNode(Simulation simulation, int nodeId, SplittableRandom random) {
+        this.simulation = simulation;
+        this.nodeId = nodeId;
+        this.random = random;
+        disk = new SimulatedDisk(random.nextLong());
+    }
+
+    /** Starts a process. Code whose start-up may hit an injected fault belongs in a task of the returned loop. */
+    public NodeRuntime start() {
+        Invariants.checkState(process == null, "nodeId=%d is already running", nodeId);
+        SimulatedProcess started = new SimulatedProcess(simulation, this, random.nextLong(MAX_CLOCK_ORIGIN_NANOS));
+        process = started;
+        powered = true;
+        return new NodeRuntime(
+                nodeId, started.getStateLoop(), started::startLoop, disk, started, random.split(), metrics);
+    }
+
+    /** Ends the process, if any. The page cache survives, connections close and new ones are refused. */
+    public void kill() {
+        disk.closeAllFiles();
+        stopProcess();
+    }
+
+    /** Cuts the power. Unsynced writes may be lost, and peers get no response until the next {@link #start}. */
+    public void losePower() {
+        powered = false;
+        disk.losePower();
+        stopProcess();
+    }
+
+    /** Suspends all threads. Clocks keep running and connections stay open. */
+    public void pause() {
+        if (process != null) {
+            process.setPaused(true);
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.setPaused(false);
+        }
+    }
+
+    /** Suspends the threads whose names start with {@code threadNamePrefix}, as a slow disk would. */
+    public void stallLoops(String threadNamePrefix, long durationMs) {
+        if (process != null) {
+            process.stallLoops(threadNamePrefix, simulation.getNowNanos() + durationMs * 1_000_000);
+        }
+    }
+
+    /** Sets the upper bound of the random delay before each task of a thread other than the state thread. */
+    public void setMaxThreadDelayNanos(long delayNanos) {
+        maxThreadDelayNanos = delayNanos;
+    }
+
+    /** Refuses connections to any other endpoint. By default connections are routed by node ID alone. */
+    public void setEndpoint(Endpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    /** Runs {@code listener} whenever a process stops, for any reason. */
+    public void setStopListener(Runnable listener) {
+        stopListener = listener;
+    }
+
+    public void shiftWallClock(long deltaMs) {
+        wallClockOffsetMs += deltaMs;
+    }
+
+    public long getWallClockMs() {
+        return WALL_CLOCK_ORIGIN_MS + simulation.getNowMs() + wallClockOffsetMs;
+    }
+
+    /** Returns whether a process exists, paused or not. */
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return process != null && !process.isRunnable();
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns the metrics, whose counters accumulate over restarts. */
+    public InMemoryMetrics getMetrics() {
+        return metrics;
+    }
+
+    boolean isPowered() {
+        return powered;
+    }
+
+    @Nullable
+    SimulatedProcess findProcessAt(Endpoint target) {
+        return endpoint == null || endpoint.equals(target) ? process : null;
+    }
+
+    long drawThreadDelayNanos() {
+        return random.nextLong(maxThreadDelayNanos + 1);
+    }
+
+    void handleInjectedCrash() {
+        if (random.nextInt(4) == 0) {
+            kill();
+        } else {
+            losePower();
+        }
+    }
+
+    void handleIoFailure() {
+        kill();
+    }
+
+    private void stopProcess() {
+        SimulatedProcess stopped = process;
+        if (stopped != null) {
+            process = null;
+            stopped.stop();
+            simulation.getNetwork().handleProcessStop(stopped, powered);
+            stopListener.run();
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.epochlog.testkit;
+
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerNetwork;
+import io.epochlog.runtime.network.PeerService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a {@link SimulatedNode}, from its start to its stop. No task of a stopped process runs. */
+final class SimulatedProcess implements PeerNetwork {
+    private final Simulation simulation;
+    private final SimulatedNode node;
+    private final long clockOriginNanos;
+    private final SimulatedLoop stateLoop;
+    private final List<SimulatedLoop> loops = new ArrayList<>();
+    private final Map<PeerService, Function<PeerConnection, PeerListener>> acceptors = new TreeMap<>();
+    private boolean alive = true;
+    private boolean paused;
+
+    SimulatedProcess(Simulation simulation, SimulatedNode node, long clockOriginNanos) {
+        this.simulation = simulation;
+        this.node = node;
+        this.clockOriginNanos = clockOriginNanos;
+        stateLoop = new SimulatedLoop(simulation, this, SimulatedNode.STATE_THREAD_NAME, () -> 0);
+        loops.add(stateLoop);
+    }
+
+    @Override
+    public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {
+        return simulation.getNetwork().connect(this, nodeId, endpoint, service, listener);
+    }
+
+    @Override
+    public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
+        acceptors.put(service, acceptor);
+    }
+
+    @Nullable
+    Function<PeerConnection, PeerListener> findAcceptor(PeerService service) {
+        return acceptors.get(service);
+    }
+
+    EventLoop startLoop(String threadName) {
+        SimulatedLoop loop = new SimulatedLoop(simulation, this, threadName, node::drawThreadDelayNanos);
+        loops.add(loop);
+        return loop;
+    }
+
+    void stallLoops(String threadNamePrefix, long untilNanos) {
+        for (SimulatedLoop loop : loops) {
+            if (loop.getThreadName().startsWith(threadNamePrefix)) {
+                loop.stallUntil(untilNanos);
+            }
+        }
+    }
+
+    void setPaused(boolean paused) {
+        this.paused = paused;
+        loops.forEach(SimulatedLoop::scheduleWakeUp);
+    }
+
+    void stop() {
+        alive = false;
+    }
+
+    void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (SimulatedCrashError crash) {
+            node.handleInjectedCrash();
+        } catch (RuntimeException e) {
+            if (!InjectedIoException.isCauseOf(e)) {
+                throw new AssertionError(
+                        "nodeId=" + node.getNodeId() + " failed at nowMs=" + simulation.getNowMs() + ", seed="
+                                + simulation.getSeed() + ": " + e,
+                        e);
+            }
+            node.handleIoFailure();
+        }
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isRunnable() {
+        return alive && !paused;
+    }
+
+    long getMonotonicNanos() {
+        return clockOriginNanos + simulation.getNowNanos();
+    }
+
+    SimulatedNode getNode() {
+        return node;
+    }
+
+    EventLoop getStateLoop() {
+        return stateLoop;
+    }
+}
