@@ -1,0 +1,193 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.replication.protocol.FollowerMessage;
+import io.epochlog.replication.protocol.LeaderMessage;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.PartitionLog;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A partition's follower in one epoch. It first truncates to the prefix that it shares with the leader (R6, R9), and only
+ * then fetches. Confined to the state thread.
+ */
+final class Follower implements Role {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
+    private final ReplicationContext context;
+    private final FollowerSession session;
+    private final int handle;
+    private final Replica replica;
+    private final PartitionLog log;
+    private final PartitionState state;
+    private Phase phase;
+
+    /** Whether the session has this follower in its list of changed positions. */
+    boolean positionPending;
+
+    Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
+        this.context = context;
+        this.session = session;
+        this.handle = handle;
+        this.replica = replica;
+        this.state = state;
+        log = replica.getLog();
+        phase = new Searching(new TruncationSearch(
+                log.getEpochHistory(), log.getLogEndOffset(), context.settings().lookupEpochCount()));
+    }
+
+    @Override
+    public int getEpoch() {
+        return state.epoch();
+    }
+
+    @Override
+    public void handleDurablePosition() {
+        if (phase instanceof Fetching) {
+            session.reportPosition(this);
+        }
+    }
+
+    @Override
+    public void close(int knownEpoch) {
+        phase = new Closed();
+        session.removeFollower(handle, knownEpoch);
+    }
+
+    boolean isStopped() {
+        return phase instanceof Stopped;
+    }
+
+    /** Adds the request that the current phase calls for, after a change of phase or on a new connection. */
+    void addRequest(List<FollowerMessage.EpochLookup> lookups, List<FollowerMessage.FetchStart> starts) {
+        if (phase instanceof Searching(TruncationSearch search)) {
+            lookups.add(new FollowerMessage.EpochLookup(
+                    handle, log.getPartitionId(), getEpoch(), search.listLookupEpochs()));
+        } else if (phase instanceof Fetching) {
+            starts.add(new FollowerMessage.FetchStart(handle, log.getPartitionId(), getEpoch(), log.getEndPosition()));
+            session.reportPosition(this);
+        }
+    }
+
+    /** R5: reports only what is durable. */
+    void addPosition(List<FollowerMessage.DurablePosition> positions) {
+        if (phase instanceof Fetching) {
+            LogPosition position = log.getDurablePosition();
+            positions.add(new FollowerMessage.DurablePosition(handle, position.epoch(), position.offset()));
+        }
+    }
+
+    void handleAnswer(List<LogPosition> epochEnds) {
+        if (!(phase instanceof Searching(TruncationSearch search))) {
+            throw createPhaseError("an epoch answer");
+        }
+        search.applyAnswers(epochEnds);
+        if (!search.isComplete()) {
+            session.sendRequest(this);
+        } else if (search.getResult().equals(log.getEndPosition())) {
+            beginFetching();
+        } else {
+            context.metrics().multiRoundTruncations.add(search.getRoundCount() > 1 ? 1 : 0);
+            truncateLog(search.getResult());
+        }
+    }
+
+    void handleData(LeaderMessage.PartitionData data) {
+        if (!(phase instanceof Fetching)) {
+            throw createPhaseError("records");
+        }
+        for (int index = 0; index < data.startedEpochs().size(); index++) {
+            int epoch = data.startedEpochs().get(index);
+            if (epoch <= log.getEpochHistory().getLastEpoch() || epoch > getEpoch()) {
+                throw new MalformedDataException("epoch=" + epoch + " cannot follow position=" + log.getEndPosition()
+                        + " under leaderEpoch=" + getEpoch());
+            }
+            log.startEpoch(epoch);
+        }
+        if (data.batches().hasRemaining()) {
+            ReplicatedBatches.validateBatches(data.batches(), log.getEndPosition());
+            log.append(data.batches());
+        }
+        log.advanceHighWatermark(Math.min(data.highWatermark(), log.getLogEndOffset()));
+        if (data.logStartOffset() > log.getLogStartOffset()) {
+            log.advanceLogStart(Math.min(data.logStartOffset(), log.getHighWatermark()));
+        }
+    }
+
+    /** R11. The records that it replaces are all below the leader's log start. */
+    void handleSnapshot(LogSnapshot snapshot) {
+        if (!(phase instanceof Fetching) || snapshot.offset() <= log.getLogEndOffset()) {
+            throw createPhaseError("a snapshot at offset=" + snapshot.offset());
+        }
+        context.metrics().snapshotInstalls.increment();
+        log.installSnapshot(snapshot, false, beginRewrite());
+    }
+
+    private void truncateLog(LogPosition position) {
+        if (position.offset() < log.getHighWatermark()) {
+            if (!mayTruncateCommitted()) {
+                phase = new Stopped();
+                LOG.error(
+                        "Stopped replica of partition={}: the leader of epoch={} diverges at offset={}, below highWatermark={},"
+                                + " and no election was forced. The data is kept.",
+                        log.getPartitionId(),
+                        getEpoch(),
+                        position.offset(),
+                        log.getHighWatermark());
+                return;
+            }
+            context.metrics().committedTruncations.increment();
+        }
+        context.metrics().truncations.increment();
+        boolean quarantine =
+                log.getEpochHistory().getLastEpoch() < Math.max(state.lastForcedEpoch(), state.lastRecoveryEpoch());
+        LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), log.getEndPosition(), position);
+        if (position.offset() < log.getLogStartOffset()) {
+            log.installSnapshot(LogSnapshot.EMPTY, quarantine, beginRewrite());
+        } else {
+            log.truncate(position, quarantine, beginRewrite());
+        }
+    }
+
+    /** R9: only a forced election can remove committed records. */
+    private boolean mayTruncateCommitted() {
+        return log.getEpochHistory().getLastEpoch() < state.lastForcedEpoch();
+    }
+
+    private Runnable beginRewrite() {
+        phase = new Rewriting();
+        return replica.beginRewrite(() -> {
+            if (phase instanceof Rewriting) {
+                beginFetching();
+            }
+        });
+    }
+
+    private void beginFetching() {
+        phase = new Fetching();
+        session.sendRequest(this);
+    }
+
+    private MalformedDataException createPhaseError(String input) {
+        return new MalformedDataException(
+                "follower of partition=" + log.getPartitionId() + " at position=" + log.getEndPosition() + " received "
+                        + input + " in phase=" + phase.getClass().getSimpleName());
+    }
+
+    /** Searching, then Rewriting if the log diverges, then Fetching. A snapshot leads back to Rewriting. */
+    private sealed interface Phase {}
+
+    private record Searching(TruncationSearch search) implements Phase {}
+
+    private record Rewriting() implements Phase {}
+
+    private record Fetching() implements Phase {}
+
+    private record Stopped() implements Phase {}
+
+    private record Closed() implements Phase {}
+}

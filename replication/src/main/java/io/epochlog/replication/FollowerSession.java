@@ -1,0 +1,253 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.replication.protocol.FollowerMessage;
+import io.epochlog.replication.protocol.LeaderMessage;
+import io.epochlog.runtime.PacedTask;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.LogSnapshot;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The follower's end of the session with one leader incarnation. It carries all their common partitions, and reconnects
+ * while any remain. Credit for more records is granted as earlier ones become durable.
+ */
+final class FollowerSession {
+    private static final Codec<LogSnapshot> SNAPSHOT_CODEC = Codec.deriveFrom(LogSnapshot.class);
+
+    private final ReplicationContext context;
+    private final BrokerIncarnation leader;
+    private final Map<Integer, Follower> followers = new LinkedHashMap<>();
+    private final PacedTask fetchTask;
+    private @Nullable Link link;
+    private int nextHandle;
+    private long lastContactMs = Long.MIN_VALUE / 2;
+
+    FollowerSession(ReplicationContext context, BrokerIncarnation leader) {
+        this.context = context;
+        this.leader = leader;
+        fetchTask = new PacedTask(context.getLoop(), 0, this::sendFetch);
+        connect();
+    }
+
+    long getLastContactMs() {
+        return lastContactMs;
+    }
+
+    Collection<Follower> getFollowers() {
+        return followers.values();
+    }
+
+    Follower addFollower(Replica replica, PartitionState state) {
+        Follower follower = new Follower(context, this, nextHandle, replica, state);
+        followers.put(nextHandle++, follower);
+        sendRequest(follower);
+        return follower;
+    }
+
+    void removeFollower(int handle, int knownEpoch) {
+        followers.remove(handle);
+        if (link != null) {
+            link.departures.add(new FollowerMessage.Departure(handle, knownEpoch));
+            fetchTask.requestRun();
+        }
+    }
+
+    /** Has the next fetch carry the follower's lookup or fetch start. */
+    void sendRequest(Follower follower) {
+        if (link != null) {
+            link.requesters.add(follower);
+            fetchTask.requestRun();
+        }
+    }
+
+    void reportPosition(Follower follower) {
+        if (link != null && !follower.positionPending) {
+            follower.positionPending = true;
+            link.reporters.add(follower);
+            fetchTask.requestRun();
+        }
+    }
+
+    void handleTick() {
+        long nowMs = context.clock().getActiveMs();
+        if (link != null && nowMs - link.lastReceiveMs > context.settings().stallTimeoutMs() * 3 / 2) {
+            disconnect();
+        }
+        if (link == null) {
+            connect();
+        } else if (nowMs - link.lastSendMs >= ReplicationSettings.HEARTBEAT_INTERVAL_MS) {
+            link.fetchDue = true;
+            sendFetch();
+        }
+    }
+
+    void disconnect() {
+        if (link != null) {
+            link.connection.close();
+            link.reporters.forEach(follower -> follower.positionPending = false);
+            link = null;
+        }
+    }
+
+    private void connect() {
+        BrokerState broker = context.controller().getImage().findBroker(leader.brokerId());
+        if (broker != null) {
+            link = new Link(broker.profile().peerEndpoint());
+            followers.values().forEach(this::sendRequest);
+        }
+    }
+
+    private void sendFetch() {
+        if (link != null) {
+            link.sendFetch();
+        }
+    }
+
+    /** The state of one connection. Nothing in it survives a reconnect. */
+    private final class Link implements PeerListener {
+        private final PeerConnection connection;
+        private final Set<Follower> requesters = new LinkedHashSet<>();
+        private final List<Follower> reporters = new ArrayList<>();
+        private final List<FollowerMessage.Departure> departures = new ArrayList<>();
+        private ByteArrayOutputStream snapshotBytes = new ByteArrayOutputStream(0);
+        private long receivedBytes;
+        private long durableLiveBytes;
+        private long durableCatchUpBytes;
+        private long liveLimitBytes;
+        private long catchUpLimitBytes;
+        private long probeSequence;
+        private boolean fetchDue;
+        private boolean pollingDisk;
+        private long lastReceiveMs;
+        private long lastSendMs;
+
+        Link(Endpoint endpoint) {
+            connection =
+                    context.runtime().network().connect(leader.brokerId(), endpoint, PeerService.REPLICATION, this);
+            connection.send(FollowerMessage.CODEC.encode(
+                    new FollowerMessage.Hello(context.identity().incarnation())));
+            lastReceiveMs = context.clock().getActiveMs();
+        }
+
+        @Override
+        public void handleMessage(ByteBuffer bytes) {
+            lastReceiveMs = context.clock().getActiveMs();
+            lastContactMs = lastReceiveMs;
+            switch (LeaderMessage.CODEC.decode(bytes)) {
+                case LeaderMessage.Response response -> handleResponse(response);
+                case LeaderMessage.SnapshotPart part -> handleSnapshotPart(part);
+            }
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            disconnect();
+        }
+
+        /** R1: an unknown handle belongs to an epoch that the follower has left, and is ignored (H8). */
+        private void handleResponse(LeaderMessage.Response response) {
+            for (LeaderMessage.EpochAnswer answer : response.answers()) {
+                Follower follower = followers.get(answer.handle());
+                if (follower != null) {
+                    follower.handleAnswer(answer.epochEnds());
+                }
+            }
+            for (LeaderMessage.PartitionData data : response.partitions()) {
+                Follower follower = followers.get(data.handle());
+                if (follower != null) {
+                    follower.handleData(data);
+                }
+            }
+            long liveBytes = response.liveBytes();
+            long catchUpBytes = response.catchUpBytes();
+            if (liveBytes + catchUpBytes != receivedBytes) {
+                receivedBytes = liveBytes + catchUpBytes;
+                context.store().awaitDurable(() -> {
+                    durableLiveBytes = liveBytes;
+                    durableCatchUpBytes = catchUpBytes;
+                    fetchTask.requestRun();
+                });
+            }
+            if (response.probeSequence() != probeSequence) {
+                probeSequence = response.probeSequence();
+                fetchDue = true;
+                fetchTask.requestRun();
+            }
+        }
+
+        private void handleSnapshotPart(LeaderMessage.SnapshotPart part) {
+            byte[] partBytes = new byte[part.bytes().remaining()];
+            part.bytes().get(partBytes);
+            snapshotBytes.writeBytes(partBytes);
+            if (part.last()) {
+                LogSnapshot snapshot = SNAPSHOT_CODEC.decode(ByteBuffer.wrap(snapshotBytes.toByteArray()));
+                snapshotBytes = new ByteArrayOutputStream(0);
+                Follower follower = followers.get(part.handle());
+                if (follower != null) {
+                    follower.handleSnapshot(snapshot);
+                }
+            }
+        }
+
+        private void sendFetch() {
+            List<FollowerMessage.EpochLookup> lookups = new ArrayList<>();
+            List<FollowerMessage.FetchStart> starts = new ArrayList<>();
+            List<FollowerMessage.DurablePosition> positions = new ArrayList<>();
+            requesters.forEach(follower -> follower.addRequest(lookups, starts));
+            for (Follower follower : reporters) {
+                follower.positionPending = false;
+                follower.addPosition(positions);
+            }
+            boolean creditGranted = grantCredit();
+            if (fetchDue || creditGranted || !requesters.isEmpty() || !positions.isEmpty() || !departures.isEmpty()) {
+                connection.send(FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
+                        departures, lookups, starts, positions, liveLimitBytes, catchUpLimitBytes, probeSequence)));
+                lastSendMs = context.clock().getActiveMs();
+            }
+            fetchDue = false;
+            requesters.clear();
+            reporters.clear();
+            departures.clear();
+        }
+
+        /** Raises the limits unless the disk is behind or full, and returns whether they changed. */
+        private boolean grantCredit() {
+            long newLiveLimit = durableLiveBytes + context.settings().liveWindowBytes();
+            long newCatchUpLimit = durableCatchUpBytes + context.settings().catchUpWindowBytes();
+            if ((newLiveLimit == liveLimitBytes && newCatchUpLimit == catchUpLimitBytes)
+                    || context.store().isDiskFull()) {
+                return false;
+            }
+            if (context.store().isBacklogged()) {
+                if (!pollingDisk) {
+                    pollingDisk = true;
+                    context.getLoop().scheduleMs(ReplicationSettings.BACKLOG_POLL_INTERVAL_MS, () -> {
+                        pollingDisk = false;
+                        fetchTask.requestRun();
+                    });
+                }
+                return false;
+            }
+            liveLimitBytes = newLiveLimit;
+            catchUpLimitBytes = newCatchUpLimit;
+            return true;
+        }
+    }
+}

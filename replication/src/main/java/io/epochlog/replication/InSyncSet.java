@@ -1,0 +1,250 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A leader's view of its ISR: the first ISR of the epoch (R3), later changes (R4) and the commit point (R5). */
+final class InSyncSet {
+    private static final int NO_PROPOSAL = -1;
+    private static final int MIN_RECORDED_COUNT = 2;
+    private static final long REJOIN_DELAY_MS = 2_000;
+
+    private final ReplicationContext context;
+    private final PartitionLog log;
+    private final List<FollowerProgress> followers = new ArrayList<>(2);
+    private PartitionState state;
+
+    /** The version that the pending proposal names. It stays pending until the metadata shows a later one (R5). */
+    private int proposalVersion = NO_PROPOSAL;
+
+    InSyncSet(ReplicationContext context, PartitionLog log, PartitionState state) {
+        this.context = context;
+        this.log = log;
+        this.state = state;
+    }
+
+    void applyState(PartitionState newState) {
+        if (state.isEpochStarted()) {
+            context.metrics().isrShrinks.add(newState.isr().containsAll(state.isr()) ? 0 : 1);
+            context.metrics().isrExpansions.add(state.isr().containsAll(newState.isr()) ? 0 : 1);
+        }
+        state = newState;
+        if (proposalVersion != NO_PROPOSAL && state.version() > proposalVersion) {
+            proposalVersion = NO_PROPOSAL;
+            context.proposals().withdrawProposal(log.getPartitionId());
+            followers.forEach(follower -> follower.proposed = false);
+        }
+        if (state.isEpochStarted()) {
+            state.isr().stream()
+                    .filter(member -> !member.equals(context.identity()))
+                    .forEach(this::getOrAddFollower);
+            followers.forEach(follower -> follower.recorded = state.isr().contains(follower.getIdentity()));
+        }
+    }
+
+    /** R3: proposes the epoch's start with the live recorded members, or else with all of them, although dead. */
+    void proposeEpochStart() {
+        if (proposalVersion != NO_PROPOSAL) {
+            return;
+        }
+        List<BrokerIncarnation> otherMembers = state.isr().stream()
+                .filter(member -> member.brokerId() != context.identity().brokerId())
+                .toList();
+        List<BrokerIncarnation> liveMembers = otherMembers.stream()
+                .filter(context.controller().getImage()::isLive)
+                .toList();
+        List<BrokerIncarnation> members = new ArrayList<>(List.of(context.identity()));
+        members.addAll(liveMembers.isEmpty() ? otherMembers : liveMembers);
+        LogPosition end = log.getEndPosition();
+        LineageEntry start = new LineageEntry(state.epoch(), end.offset(), end.epoch());
+        submitProposal(new PartitionProposal.StartEpoch(log.getPartitionId(), state.version(), start, members));
+    }
+
+    /**
+     * R5: returns the smallest durable offset over the leader and every required follower, or -1 until all of them hold
+     * the epoch's start entry.
+     */
+    long computeCommitOffset() {
+        long commitOffset = getOffsetInEpoch(log.getDurablePosition());
+        for (int index = 0; index < followers.size(); index++) {
+            FollowerProgress follower = followers.get(index);
+            if (follower.isRequired()) {
+                commitOffset = Math.min(commitOffset, getOffsetInEpoch(follower.getDurablePosition()));
+            }
+        }
+        return commitOffset;
+    }
+
+    /** Counts the leader and the recorded members that are alive and keeping up. */
+    int countHealthyMembers() {
+        int count = 1;
+        for (int index = 0; index < followers.size(); index++) {
+            count += followers.get(index).isHealthyMember() ? 1 : 0;
+        }
+        return count;
+    }
+
+    boolean isUnderReplicated() {
+        return countHealthyMembers() < state.replicas().size();
+    }
+
+    List<FollowerProgress> listRequiredFollowers() {
+        return followers.stream().filter(FollowerProgress::isRequired).toList();
+    }
+
+    /** R10: returns whether every recorded member was heard recently. */
+    boolean isInContact() {
+        long nowMs = context.clock().getActiveMs();
+        return followers.stream()
+                .noneMatch(follower -> follower.recorded
+                        && follower.getSilenceMs(nowMs) >= ReplicationSettings.CONFIRMATION_TIMEOUT_MS);
+    }
+
+    /** Returns whether no timeout can expire until the next append, or the next change of a session or of the metadata. */
+    boolean isSettled() {
+        for (FollowerProgress follower : followers) {
+            if (!follower.isHealthyMember() || follower.isBehind() || follower.getSubscription() == null) {
+                return false;
+            }
+        }
+        return proposalVersion == NO_PROPOSAL;
+    }
+
+    FollowerProgress attachFollower(BrokerIncarnation identity, Subscription subscription) {
+        FollowerProgress follower = getOrAddFollower(identity);
+        follower.attachSubscription(subscription);
+        return follower;
+    }
+
+    void announceAppend() {
+        long nowMs = context.clock().getActiveMs();
+        for (int index = 0; index < followers.size(); index++) {
+            FollowerProgress follower = followers.get(index);
+            follower.recordLeaderEnd(log, nowMs);
+            Subscription subscription = follower.getSubscription();
+            if (subscription != null) {
+                subscription.requestRecords();
+            }
+        }
+    }
+
+    /** Has the high watermark and the log start sent to the followers, without urgency. */
+    void announceBounds() {
+        for (int index = 0; index < followers.size(); index++) {
+            Subscription subscription = followers.get(index).getSubscription();
+            if (subscription != null) {
+                subscription.requestBounds();
+            }
+        }
+    }
+
+    /** R4: proposes the ISR of the followers that are alive and keeping up, but never one of fewer than two members. */
+    void reviewMembers(int minInSyncCount) {
+        long nowMs = context.clock().getActiveMs();
+        followers.removeIf(follower -> !follower.recorded && !follower.proposed && follower.getSubscription() == null);
+        followers.forEach(follower -> reviewHealth(follower, nowMs));
+        boolean unavailable = countHealthyMembers() < minInSyncCount;
+        boolean reassigned = isReassignmentCaughtUp();
+        List<BrokerIncarnation> members = new ArrayList<>(List.of(context.identity()));
+        for (FollowerProgress follower : followers) {
+            List<Integer> assignment = reassigned ? state.targetReplicas() : state.replicas();
+            boolean eligible = follower.healthy
+                    && assignment.contains(follower.getIdentity().brokerId());
+            boolean candidate = eligible
+                    && !follower.recorded
+                    && holdsEpochStart(follower)
+                    && (unavailable || follower.mayRejoin(nowMs));
+            boolean caughtUp = candidate && follower.getDurablePosition().offset() >= log.getHighWatermark();
+            follower.joining = candidate && (caughtUp || follower.isKeepingUp());
+            if (caughtUp || (eligible && follower.recorded)) {
+                members.add(follower.getIdentity());
+            }
+        }
+        if (members.size() < MIN_RECORDED_COUNT) {
+            requestHandOver(nowMs);
+        } else if (proposalVersion == NO_PROPOSAL
+                && !(members.size() == state.isr().size() && members.containsAll(state.isr()))) {
+            followers.forEach(follower -> follower.proposed = members.contains(follower.getIdentity()));
+            submitProposal(
+                    new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members));
+        }
+    }
+
+    void close() {
+        context.proposals().withdrawProposal(log.getPartitionId());
+        for (FollowerProgress follower : followers) {
+            Subscription subscription = follower.getSubscription();
+            if (subscription != null) {
+                subscription.close();
+            }
+        }
+    }
+
+    private void reviewHealth(FollowerProgress follower, long nowMs) {
+        long timeoutMs = context.settings().stallTimeoutMs();
+        boolean stalled = follower.getSilenceMs(nowMs) > timeoutMs || follower.getLagMs(nowMs) > timeoutMs;
+        follower.healthy = !stalled && context.controller().getImage().isLive(follower.getIdentity());
+        if (stalled && follower.isRequired()) {
+            follower.delayRejoin(nowMs + REJOIN_DELAY_MS);
+        }
+    }
+
+    /** R12: once every target replica is in sync, the others leave the ISR, so that they can leave the assignment. */
+    private boolean isReassignmentCaughtUp() {
+        if (state.targetReplicas().isEmpty()) {
+            return false;
+        }
+        return state.targetReplicas().stream()
+                .allMatch(brokerId -> brokerId == context.identity().brokerId()
+                        || followers.stream()
+                                .anyMatch(follower -> follower.isHealthyMember()
+                                        && follower.getIdentity().brokerId() == brokerId));
+    }
+
+    /** Asks for another leader when no follower is heard, although the controller hears a member. */
+    private void requestHandOver(long nowMs) {
+        MetadataImage image = context.controller().getImage();
+        if (followers.stream()
+                        .allMatch(follower -> follower.getSilenceMs(nowMs)
+                                > context.settings().stallTimeoutMs() * 3 / 2)
+                && followers.stream().anyMatch(follower -> follower.recorded && image.isLive(follower.getIdentity()))) {
+            context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch()));
+        }
+    }
+
+    private boolean holdsEpochStart(FollowerProgress follower) {
+        return getOffsetInEpoch(follower.getDurablePosition()) >= 0;
+    }
+
+    private long getOffsetInEpoch(LogPosition position) {
+        return position.epoch() == state.epoch() ? position.offset() : -1;
+    }
+
+    private void submitProposal(PartitionProposal proposal) {
+        proposalVersion = state.version();
+        context.proposals().submitProposal(proposal);
+    }
+
+    /** R2: progress belongs to an incarnation, so a restarted broker inherits nothing. */
+    private FollowerProgress getOrAddFollower(BrokerIncarnation identity) {
+        for (FollowerProgress follower : followers) {
+            if (follower.getIdentity().equals(identity)) {
+                return follower;
+            }
+        }
+        long nowMs = context.clock().getActiveMs();
+        FollowerProgress follower = new FollowerProgress(identity, nowMs);
+        if (log.getEndPosition().epoch() == state.epoch()) {
+            follower.recordLeaderEnd(log, nowMs);
+        }
+        followers.add(follower);
+        return follower;
+    }
+}

@@ -1,0 +1,298 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.runtime.Invariants;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's leader in one epoch. It has the epoch started at the controller (R3), then appends through {@link
+ * AppendQueue} and commits what {@link InSyncSet} holds durably (R5). Confined to the state thread.
+ */
+final class Leader implements Role, PartitionLeader {
+    /** Metadata usually follows a follower's news within this time, and lets the refusals name the new leader. */
+    private static final long FENCING_DELAY_MS = 20;
+
+    private static final LeaderListener[] NO_LISTENERS = {};
+
+    private final LeaderSet leaderSet;
+    private final ReplicationContext context;
+    private final PartitionLog log;
+    private final int epoch;
+    private final InSyncSet isr;
+    private final AppendQueue appends;
+    private final Set<LeaderListener> listeners = new LinkedHashSet<>();
+
+    private TopicConfig config = TopicConfig.DEFAULTS;
+    private int minInSyncCount;
+    private boolean internal;
+    private long logStartBarrier;
+    private boolean started;
+    private boolean epochCommitted;
+    private boolean confirmed = true;
+    private boolean fenced;
+    private boolean ended;
+    private boolean watched;
+
+    Leader(LeaderSet leaderSet, PartitionLog log, PartitionState state) {
+        this.leaderSet = leaderSet;
+        this.log = log;
+        context = leaderSet.getContext();
+        epoch = state.epoch();
+        isr = new InSyncSet(context, log, state);
+        appends = new AppendQueue(leaderSet, this);
+        logStartBarrier = log.getLogEndOffset();
+    }
+
+    @Override
+    public PartitionId getPartitionId() {
+        return log.getPartitionId();
+    }
+
+    @Override
+    public int getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public PartitionLog getLog() {
+        return log;
+    }
+
+    @Override
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    @Override
+    public boolean isServing() {
+        return confirmed && !ended;
+    }
+
+    @Override
+    public boolean isEpochCommitted() {
+        return epochCommitted;
+    }
+
+    @Override
+    public void addListener(LeaderListener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void removeListener(LeaderListener listener) {
+        listeners.remove(listener);
+    }
+
+    @Override
+    public void append(ByteBuffer batch, Consumer<AppendResult> callback) {
+        appends.submitBatch(batch, callback);
+        watch();
+    }
+
+    @Override
+    public void confirmLeadership(Consumer<Boolean> callback) {
+        new LeadershipConfirmation(leaderSet, this, callback).start(started ? isr.listRequiredFollowers() : List.of());
+    }
+
+    @Override
+    public void findDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {
+        if (!started || !isServing() || consumerEpoch > epoch) {
+            callback.accept(null);
+        } else {
+            new DivergenceLookup(context, this, consumerEpoch, callback).start();
+        }
+    }
+
+    @Override
+    public void advanceLogStart(long offset) {
+        if (!ended && offset > log.getLogStartOffset()) {
+            log.advanceLogStart(offset);
+            logStartBarrier = log.getHighWatermark();
+            isr.announceBounds();
+        }
+    }
+
+    @Override
+    public void handleMetadata(Topic topic, PartitionState state) {
+        if (ended) {
+            return;
+        }
+        config = topic.config();
+        internal = topic.isInternal();
+        minInSyncCount = config.getMinInSyncReplicas();
+        leaderSet.setRetaining(this, config.getRetentionMs() >= 0 || config.getRetentionBytes() >= 0);
+        isr.applyState(state);
+        if (!started && state.isEpochStarted()) {
+            startEpoch(Objects.requireNonNull(state.lastStart()));
+        }
+        review();
+        appends.processWaiting();
+    }
+
+    @Override
+    public void handleDurablePosition() {
+        advanceHighWatermark();
+    }
+
+    @Override
+    public void close(int knownEpoch) {
+        if (!ended) {
+            ended = true;
+            leaderSet.removeLeader(this);
+            isr.close();
+            interruptRequests();
+        }
+    }
+
+    boolean isStarted() {
+        return started;
+    }
+
+    /** R4. */
+    boolean hasEnoughReplicas() {
+        return !started || isr.countHealthyMembers() >= minInSyncCount;
+    }
+
+    boolean isUnderReplicated() {
+        return started && isr.isUnderReplicated();
+    }
+
+    /**
+     * Returns the log start for a follower that holds the log up to {@code followerOffset}. The offsets log drops records
+     * only in favor of a later copy, so its follower must hold that copy first.
+     */
+    long getLogStartForFollower(long followerOffset) {
+        return internal && followerOffset < logStartBarrier ? 0 : log.getLogStartOffset();
+    }
+
+    void handleAppend() {
+        isr.announceAppend();
+    }
+
+    FollowerProgress attachFollower(BrokerIncarnation follower, Subscription subscription) {
+        watch();
+        return isr.attachFollower(follower, subscription);
+    }
+
+    void handleFollowerPosition(FollowerProgress follower, LogPosition position) {
+        follower.recordDurablePosition(
+                position, log.getEndPosition(), context.clock().getActiveMs());
+        if (follower.isHealthyMember()) {
+            advanceHighWatermark();
+        } else {
+            review();
+        }
+    }
+
+    /** R10: ends the leadership when a follower knows a later epoch. */
+    void handleFollowerEpoch(int knownEpoch) {
+        if (knownEpoch > epoch && !fenced) {
+            fenced = true;
+            context.getLoop().scheduleMs(FENCING_DELAY_MS, () -> {
+                if (!ended) {
+                    context.metrics().fencedLeaders.increment();
+                    close(knownEpoch);
+                }
+            });
+        }
+    }
+
+    /** R11. */
+    void applyRetention() {
+        if (epochCommitted) {
+            advanceLogStart(log.findRetentionOffset(config.getRetentionMs(), config.getRetentionBytes()));
+        }
+    }
+
+    /** Has {@link #review} run on each tick until nothing is outstanding. */
+    void watch() {
+        setWatched(true);
+    }
+
+    /** Checks every timeout, and proposes whatever change is due. */
+    void review() {
+        if (ended) {
+            return;
+        }
+        if (started) {
+            isr.reviewMembers(minInSyncCount);
+            advanceHighWatermark();
+        } else {
+            isr.proposeEpochStart();
+        }
+        reviewConfirmation();
+        appends.failOverdue();
+        setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled()));
+    }
+
+    /** R3: the history entry follows the committed StartEpoch, and precedes every write. */
+    private void startEpoch(LineageEntry start) {
+        LogPosition expectedEnd = new LogPosition(start.parentEpoch(), start.startOffset());
+        Invariants.checkState(
+                expectedEnd.equals(log.getEndPosition()),
+                "partition=%s committed start=%s, but its log ends at %s",
+                getPartitionId(),
+                start,
+                log.getEndPosition());
+        log.startEpoch(epoch);
+        started = true;
+        context.metrics().epochStarts.increment();
+        isr.announceAppend();
+        leaderSet.handleEpochStart(this);
+    }
+
+    private void advanceHighWatermark() {
+        long commitOffset = ended ? -1 : isr.computeCommitOffset();
+        if (commitOffset < 0 || (epochCommitted && commitOffset <= log.getHighWatermark())) {
+            return;
+        }
+        epochCommitted = true;
+        log.advanceHighWatermark(commitOffset);
+        isr.announceBounds();
+        appends.acknowledgeCommitted();
+        notifyListeners(LeaderListener::handleCommit);
+    }
+
+    /** R10: a leader serves while the controller or its whole ISR confirms it. */
+    private void reviewConfirmation() {
+        boolean wasConfirmed = confirmed;
+        confirmed = context.isConfirmedByController() || (started && isr.isInContact());
+        if (wasConfirmed && !confirmed) {
+            interruptRequests();
+        }
+    }
+
+    private void interruptRequests() {
+        appends.failAll(AppendResult.Status.NOT_LEADER, AppendResult.Status.NOT_LEADER);
+        notifyListeners(LeaderListener::handleInterruption);
+    }
+
+    private void notifyListeners(BiConsumer<LeaderListener, PartitionLeader> event) {
+        for (LeaderListener listener : listeners.toArray(NO_LISTENERS)) {
+            if (listeners.contains(listener)) {
+                event.accept(listener, this);
+            }
+        }
+    }
+
+    private void setWatched(boolean newWatched) {
+        if (watched != newWatched && !ended) {
+            watched = newWatched;
+            leaderSet.setWatched(this, newWatched);
+        }
+    }
+}

@@ -1,0 +1,271 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.protocol.FollowerMessage;
+import io.epochlog.replication.protocol.FollowerMessage.Departure;
+import io.epochlog.replication.protocol.FollowerMessage.DurablePosition;
+import io.epochlog.replication.protocol.FollowerMessage.EpochLookup;
+import io.epochlog.replication.protocol.FollowerMessage.FetchStart;
+import io.epochlog.replication.protocol.LeaderMessage;
+import io.epochlog.replication.protocol.LeaderMessage.EpochAnswer;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.codec.WireWriter;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's end of the session with one follower incarnation. It carries all their common partitions. */
+final class LeaderSession {
+    private static final int SNAPSHOT_PART_BYTES = 4 << 20;
+    private static final Codec<LogSnapshot> SNAPSHOT_CODEC = Codec.deriveFrom(LogSnapshot.class);
+
+    private final LeaderSet leaderSet;
+    private final ReplicationContext context;
+    private final PeerConnection connection;
+    private final BrokerIncarnation follower;
+    private final SendScheduler scheduler;
+    private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+    private final Map<PartitionId, EpochLookup> waitingLookups = new LinkedHashMap<>();
+    private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
+    private List<EpochAnswer> unsentAnswers = new ArrayList<>();
+    private long sentProbeSequence;
+    private boolean responseDue;
+    private long lastContactMs;
+    private long lastSendMs;
+
+    private LeaderSession(LeaderSet leaderSet, PeerConnection connection, BrokerIncarnation follower) {
+        this.leaderSet = leaderSet;
+        this.connection = connection;
+        this.follower = follower;
+        context = leaderSet.getContext();
+        scheduler = new SendScheduler(leaderSet);
+        lastContactMs = context.clock().getActiveMs();
+    }
+
+    BrokerIncarnation getFollower() {
+        return follower;
+    }
+
+    SendScheduler getScheduler() {
+        return scheduler;
+    }
+
+    long getLastContactMs() {
+        return lastContactMs;
+    }
+
+    int getWaitingLookupCount() {
+        return waitingLookups.size();
+    }
+
+    List<Leader> listLeaders() {
+        return subscriptions.values().stream().map(Subscription::getLeader).toList();
+    }
+
+    void removeSubscription(int handle) {
+        subscriptions.remove(handle);
+    }
+
+    /** Runs {@code onAnswer} once the follower has answered a message that is sent after this call. */
+    void sendProbe(Runnable onAnswer) {
+        pendingProbes.add(new PendingProbe(sentProbeSequence + 1, onAnswer));
+        requestResponse();
+    }
+
+    void answerWaitingLookup(Leader leader) {
+        EpochLookup lookup = waitingLookups.remove(leader.getPartitionId());
+        if (lookup != null) {
+            handleLookup(lookup);
+        }
+    }
+
+    /** Sends what is due, if anything. */
+    void sendResponse() {
+        List<LeaderMessage.PartitionData> partitions = scheduler.collectData();
+        if (partitions.isEmpty() && !responseDue) {
+            return;
+        }
+        if (!pendingProbes.isEmpty()) {
+            sentProbeSequence = pendingProbes.getLast().sequence();
+        }
+        int sizeEstimate = 64;
+        for (LeaderMessage.PartitionData partition : partitions) {
+            sizeEstimate += partition.batches().remaining() + 32;
+        }
+        WireWriter writer = new WireWriter(sizeEstimate);
+        LeaderMessage.CODEC.write(
+                writer,
+                new LeaderMessage.Response(
+                        unsentAnswers,
+                        partitions,
+                        scheduler.getLiveBytes(),
+                        scheduler.getCatchUpBytes(),
+                        sentProbeSequence));
+        connection.send(writer.toBuffer());
+        unsentAnswers = new ArrayList<>();
+        responseDue = false;
+        lastSendMs = context.clock().getActiveMs();
+    }
+
+    /** R11. */
+    void sendSnapshot(int handle, LogSnapshot snapshot) {
+        ByteBuffer bytes = SNAPSHOT_CODEC.encode(snapshot);
+        for (int position = 0; position < bytes.limit(); position += SNAPSHOT_PART_BYTES) {
+            int length = Math.min(SNAPSHOT_PART_BYTES, bytes.limit() - position);
+            boolean last = position + length == bytes.limit();
+            connection.send(LeaderMessage.CODEC.encode(
+                    new LeaderMessage.SnapshotPart(handle, bytes.slice(position, length), last)));
+        }
+    }
+
+    void handleTick() {
+        long nowMs = context.clock().getActiveMs();
+        if (nowMs - lastContactMs > context.settings().stallTimeoutMs()) {
+            close();
+            return;
+        }
+        responseDue |= nowMs - lastSendMs >= ReplicationSettings.HEARTBEAT_INTERVAL_MS;
+        scheduler.handleTick();
+        sendResponse();
+    }
+
+    void close() {
+        connection.close();
+        leaderSet.removeSession(this);
+        List.copyOf(subscriptions.values()).forEach(Subscription::close);
+    }
+
+    private void handleFetch(FollowerMessage.Fetch fetch) {
+        lastContactMs = context.clock().getActiveMs();
+        leaderSet.recordContact(lastContactMs);
+        fetch.departures().forEach(this::handleDeparture);
+        if (!fetch.lookups().isEmpty()) {
+            context.metrics().lookupRequests.increment();
+            context.metrics().lookupPartitions.add(fetch.lookups().size());
+            fetch.lookups().forEach(this::handleLookup);
+            leaderSet.recordWaitingLookups();
+        }
+        fetch.starts().forEach(this::handleStart);
+        fetch.positions().forEach(this::handlePosition);
+        scheduler.setLimits(fetch.liveLimitBytes(), fetch.catchUpLimitBytes());
+        long answeredSequence = Math.min(fetch.probeSequence(), sentProbeSequence);
+        while (!pendingProbes.isEmpty() && pendingProbes.getFirst().sequence() <= answeredSequence) {
+            pendingProbes.removeFirst().onAnswer().run();
+        }
+    }
+
+    private void handleDeparture(Departure departure) {
+        Subscription subscription = subscriptions.get(departure.handle());
+        if (subscription != null) {
+            subscription.close();
+            subscription.getLeader().handleFollowerEpoch(departure.knownEpoch());
+        }
+    }
+
+    /**
+     * R6: only the leader of the follower's epoch answers, once that epoch has started. A lookup from an older epoch
+     * gets no answer, because the follower will learn the new epoch from the metadata and ask again.
+     */
+    private void handleLookup(EpochLookup lookup) {
+        Leader leader = leaderSet.findLeader(lookup.partitionId());
+        if (leader != null && leader.getEpoch() == lookup.leaderEpoch() && leader.isStarted()) {
+            if (lookup.epochs().stream().anyMatch(epoch -> epoch > leader.getEpoch())) {
+                throw new MalformedDataException("lookup=" + lookup + " names an epoch above the leader's");
+            }
+            PartitionLog log = leader.getLog();
+            List<LogPosition> epochEnds = lookup.epochs().stream()
+                    .map(epoch -> log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
+                    .toList();
+            unsentAnswers.add(new EpochAnswer(lookup.handle(), epochEnds));
+            requestResponse();
+        } else if (leader == null || leader.getEpoch() <= lookup.leaderEpoch()) {
+            waitingLookups.put(lookup.partitionId(), lookup);
+            if (leader != null) {
+                leader.handleFollowerEpoch(lookup.leaderEpoch());
+            }
+        }
+    }
+
+    private void handleStart(FetchStart start) {
+        Leader leader = leaderSet.findLeader(start.partitionId());
+        if (leader == null || leader.getEpoch() != start.leaderEpoch() || !leader.isStarted()) {
+            return;
+        }
+        if (subscriptions.containsKey(start.handle()) || !Subscription.isPrefix(start.position(), leader.getLog())) {
+            throw new MalformedDataException("start=" + start + " repeats a handle or diverges from the leader's log");
+        }
+        Subscription subscription = new Subscription(this, start.handle(), leader, start.position());
+        subscriptions.put(start.handle(), subscription);
+        subscription.requestRecords();
+    }
+
+    private void handlePosition(DurablePosition position) {
+        Subscription subscription = subscriptions.get(position.handle());
+        if (subscription != null) {
+            subscription.handleDurablePosition(new LogPosition(position.epoch(), position.offset()));
+        }
+    }
+
+    private void requestResponse() {
+        responseDue = true;
+        leaderSet.requestSend();
+    }
+
+    private record PendingProbe(long sequence, Runnable onAnswer) {}
+
+    /** Listens on a follower's connection, and opens the session on its first message if this broker is serving. */
+    static final class Handshake implements PeerListener {
+        private final PeerConnection connection;
+        private final Supplier<@Nullable LeaderSet> leaderSetSource;
+        private @Nullable LeaderSession session;
+
+        Handshake(PeerConnection connection, Supplier<@Nullable LeaderSet> leaderSetSource) {
+            this.connection = connection;
+            this.leaderSetSource = leaderSetSource;
+        }
+
+        @Override
+        public void handleMessage(ByteBuffer bytes) {
+            FollowerMessage message = FollowerMessage.CODEC.decode(bytes);
+            if (session != null && message instanceof FollowerMessage.Fetch fetch) {
+                session.handleFetch(fetch);
+            } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation)) {
+                openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation));
+            } else {
+                throw new MalformedDataException("a replication session starts with exactly one Hello");
+            }
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            if (session != null) {
+                session.close();
+            }
+        }
+
+        private void openSession(BrokerIncarnation follower) {
+            LeaderSet leaderSet = leaderSetSource.get();
+            if (leaderSet == null
+                    || follower.brokerId() == leaderSet.getContext().identity().brokerId()) {
+                connection.close();
+            } else {
+                session = new LeaderSession(leaderSet, connection, follower);
+                leaderSet.addSession(session);
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.PacedTask;
+import io.epochlog.storage.PartitionLog;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leaderships of one broker incarnation, and its followers' sessions. Timeouts are checked only on <em>watched</em>
+ * leaders: those with something outstanding. An idle, fully replicated partition costs nothing.
+ */
+final class LeaderSet {
+    private final ReplicationContext context;
+    private final Map<PartitionId, Leader> leaders = new LinkedHashMap<>();
+    private final Map<Integer, LeaderSession> sessions = new LinkedHashMap<>();
+    private final Set<Leader> watchedLeaders = new LinkedHashSet<>();
+    private final Set<Leader> retainingLeaders = new LinkedHashSet<>();
+    private final Set<AppendQueue> backloggedQueues = new LinkedHashSet<>();
+    private final MetadataRefresher refresher;
+    private final PacedTask sendTask;
+    private long lastContactMs;
+    private int peakWaitingLookupCount;
+
+    LeaderSet(ReplicationContext context) {
+        this.context = context;
+        refresher = new MetadataRefresher(context.controller());
+        sendTask = new PacedTask(context.getLoop(), context.settings().sendIntervalNanos(), this::sendResponses);
+        lastContactMs = context.clock().getActiveMs();
+    }
+
+    ReplicationContext getContext() {
+        return context;
+    }
+
+    MetadataRefresher getRefresher() {
+        return refresher;
+    }
+
+    Leader addLeader(PartitionLog log, Topic topic, PartitionState state) {
+        Leader leader = new Leader(this, log, state);
+        leaders.put(log.getPartitionId(), leader);
+        leader.handleMetadata(topic, state);
+        return leader;
+    }
+
+    void removeLeader(Leader leader) {
+        leaders.remove(leader.getPartitionId(), leader);
+        watchedLeaders.remove(leader);
+        retainingLeaders.remove(leader);
+    }
+
+    @Nullable
+    Leader findLeader(PartitionId partitionId) {
+        return leaders.get(partitionId);
+    }
+
+    long countLeaders(Predicate<Leader> condition) {
+        return leaders.values().stream().filter(condition).count();
+    }
+
+    void setWatched(Leader leader, boolean watched) {
+        setMembership(watchedLeaders, leader, watched);
+    }
+
+    void setRetaining(Leader leader, boolean retaining) {
+        setMembership(retainingLeaders, leader, retaining);
+    }
+
+    void applyRetention() {
+        retainingLeaders.forEach(Leader::applyRetention);
+    }
+
+    /** Resumes {@code queue} once the disk may have caught up. */
+    void awaitDisk(AppendQueue queue) {
+        if (backloggedQueues.isEmpty()) {
+            context.getLoop().scheduleMs(ReplicationSettings.BACKLOG_POLL_INTERVAL_MS, () -> {
+                List<AppendQueue> queues = List.copyOf(backloggedQueues);
+                backloggedQueues.clear();
+                queues.forEach(AppendQueue::processWaiting);
+            });
+        }
+        backloggedQueues.add(queue);
+    }
+
+    /** Answers the lookups that arrived before the leader's epoch started. */
+    void handleEpochStart(Leader leader) {
+        sessions.values().forEach(session -> session.answerWaitingLookup(leader));
+    }
+
+    void handleBrokerChanges(Set<Integer> brokerIds) {
+        if (brokerIds.isEmpty()) {
+            return;
+        }
+        for (int brokerId : brokerIds) {
+            LeaderSession session = sessions.get(brokerId);
+            if (session != null) {
+                session.listLeaders().forEach(Leader::watch);
+            }
+        }
+        reviewWatchedLeaders();
+    }
+
+    void addSession(LeaderSession session) {
+        LeaderSession previous = sessions.put(session.getFollower().brokerId(), session);
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    void removeSession(LeaderSession session) {
+        sessions.remove(session.getFollower().brokerId(), session);
+    }
+
+    void recordContact(long activeMs) {
+        lastContactMs = activeMs;
+    }
+
+    long getLastContactMs() {
+        return lastContactMs;
+    }
+
+    void recordWaitingLookups() {
+        int waitingCount = sessions.values().stream()
+                .mapToInt(LeaderSession::getWaitingLookupCount)
+                .sum();
+        peakWaitingLookupCount = Math.max(peakWaitingLookupCount, waitingCount);
+    }
+
+    int getPeakWaitingLookupCount() {
+        return peakWaitingLookupCount;
+    }
+
+    void requestSend() {
+        sendTask.requestRun();
+    }
+
+    void handleTick() {
+        List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
+        reviewWatchedLeaders();
+    }
+
+    void close() {
+        List.copyOf(sessions.values()).forEach(LeaderSession::close);
+    }
+
+    private void reviewWatchedLeaders() {
+        List.copyOf(watchedLeaders).forEach(Leader::review);
+    }
+
+    private void sendResponses() {
+        sessions.values().forEach(LeaderSession::sendResponse);
+    }
+
+    private static void setMembership(Set<Leader> set, Leader leader, boolean member) {
+        if (member) {
+            set.add(leader);
+        } else {
+            set.remove(leader);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.epochlog.replication;
+
+import io.epochlog.storage.PartitionLog;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A local log and its role. While a truncation or snapshot is being applied, no new role may begin. */
+final class Replica {
+    private final PartitionLog log;
+    private final Consumer<Replica> rewriteListener;
+    private @Nullable Role role;
+    private boolean rewriting;
+
+    /** Creates a replica that calls {@code rewriteListener} after each rewrite. */
+    Replica(PartitionLog log, Consumer<Replica> rewriteListener) {
+        this.log = log;
+        this.rewriteListener = rewriteListener;
+    }
+
+    PartitionLog getLog() {
+        return log;
+    }
+
+    @Nullable
+    Role getRole() {
+        return role;
+    }
+
+    void beginRole(Role newRole) {
+        role = newRole;
+    }
+
+    void closeRole(int knownEpoch) {
+        Role closedRole = role;
+        role = null;
+        if (closedRole != null) {
+            closedRole.close(knownEpoch);
+        }
+    }
+
+    boolean isRewriting() {
+        return rewriting;
+    }
+
+    /** Marks the start of a rewrite, and returns the completion callback to pass to the log. */
+    Runnable beginRewrite(Runnable onApplied) {
+        rewriting = true;
+        return () -> {
+            rewriting = false;
+            onApplied.run();
+            rewriteListener.accept(this);
+        };
+    }
+}

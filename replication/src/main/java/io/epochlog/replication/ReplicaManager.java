@@ -1,0 +1,137 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.LogStore;
+import io.epochlog.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of replication on a broker. It serves between {@link #beginIncarnation} and {@link #endIncarnation},
+ * and keeps no role, session or proposal from one incarnation to the next (R2). Confined to the state thread.
+ */
+public final class ReplicaManager implements LocalReplicas {
+    private final NodeRuntime runtime;
+    private final ReplicationSettings settings;
+    private final ControllerChannel controller;
+    private final LogStore store;
+    private final ActiveClock clock;
+    private final ReplicationMetrics metrics;
+    private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
+    private @Nullable ReplicaSet replicas;
+
+    public ReplicaManager(
+            NodeRuntime runtime, ReplicationSettings settings, ControllerChannel controller, LogStore store) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.controller = controller;
+        this.store = store;
+        clock = new ActiveClock(runtime.loop());
+        metrics = new ReplicationMetrics(runtime.metrics());
+        controller.addMetadataListener(update -> runIfServing(set -> set.applyUpdate(update)));
+        runtime.network().listen(PeerService.REPLICATION, this::acceptFollower);
+        runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
+            clock.handleTick();
+            runIfServing(ReplicaSet::handleTick);
+        });
+        runtime.loop()
+                .repeatEveryMs(
+                        settings.retentionIntervalMs(),
+                        () -> runIfServing(set -> set.getLeaders().applyRetention()));
+        registerGauge(
+                "leader_partitions",
+                "Partitions that this broker leads.",
+                set -> set.getLeaders().countLeaders(leader -> true));
+        registerGauge(
+                "under_min_isr_partitions",
+                "Led partitions that refuse writes because too few replicas are in sync.",
+                set -> set.getLeaders().countLeaders(leader -> !leader.hasEnoughReplicas()));
+        registerGauge(
+                "under_replicated_partitions",
+                "Led partitions with a replica that is not in sync.",
+                set -> set.getLeaders().countLeaders(Leader::isUnderReplicated));
+        registerGauge(
+                "stopped_replicas",
+                "Followers that stopped because their leader contradicts committed data.",
+                set -> set.getFollowers().countStoppedFollowers());
+        registerGauge(
+                "epoch_lookups_waiting_peak",
+                "Most epoch lookups that have waited at once for their epoch to start.",
+                set -> set.getLeaders().getPeakWaitingLookupCount());
+    }
+
+    /** Starts to serve. The image holds the registration of {@code identity}, and the store has recorded it. */
+    public void beginIncarnation(BrokerIncarnation identity) {
+        ProposalSender proposals = new ProposalSender(runtime.loop(), controller);
+        replicas = new ReplicaSet(
+                new ReplicationContext(identity, runtime, settings, controller, store, clock, proposals, metrics),
+                leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));
+        replicas.applyImage(controller.getImage());
+    }
+
+    /** Stops serving, and runs {@code onIdle} once no log is being changed, possibly inside this call. */
+    public void endIncarnation(Runnable onIdle) {
+        ReplicaSet closedReplicas = replicas;
+        replicas = null;
+        if (closedReplicas == null) {
+            onIdle.run();
+        } else {
+            closedReplicas.close(onIdle);
+        }
+    }
+
+    public void handleDurablePosition(PartitionLog log) {
+        if (replicas != null) {
+            replicas.handleDurablePosition(log);
+        }
+    }
+
+    @Override
+    public @Nullable PartitionLeader findLeader(PartitionId partitionId) {
+        return replicas == null ? null : replicas.getLeaders().findLeader(partitionId);
+    }
+
+    @Override
+    public void addLeadershipListener(Consumer<PartitionLeader> listener) {
+        leadershipListeners.add(listener);
+    }
+
+    @Override
+    public boolean isServing() {
+        return replicas != null;
+    }
+
+    @Override
+    public boolean isIsolated() {
+        if (replicas == null || replicas.getContext().isConfirmedByController()) {
+            return false;
+        }
+        long lastContactMs = Math.max(
+                replicas.getLeaders().getLastContactMs(),
+                replicas.getFollowers().getLastContactMs());
+        return clock.getActiveMs() - lastContactMs >= ReplicationSettings.CONFIRMATION_TIMEOUT_MS;
+    }
+
+    private PeerListener acceptFollower(PeerConnection connection) {
+        return new LeaderSession.Handshake(connection, () -> replicas == null ? null : replicas.getLeaders());
+    }
+
+    private void runIfServing(Consumer<ReplicaSet> action) {
+        if (replicas != null) {
+            action.accept(replicas);
+        }
+    }
+
+    private void registerGauge(String name, String help, ToLongFunction<ReplicaSet> value) {
+        runtime.metrics().registerGauge(name, help, () -> replicas == null ? 0 : value.applyAsLong(replicas));
+    }
+}

@@ -1,0 +1,188 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.storage.PartitionLog;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of one broker incarnation: gives each the role that the metadata assigns, and deletes data (R12). */
+final class ReplicaSet {
+    private final ReplicationContext context;
+    private final Consumer<PartitionLeader> leadershipListener;
+    private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
+    private final LeaderSet leaders;
+    private final FollowerSet followers;
+    private @Nullable Runnable closeCallback;
+    private boolean closed;
+
+    ReplicaSet(ReplicationContext context, Consumer<PartitionLeader> leadershipListener) {
+        this.context = context;
+        this.leadershipListener = leadershipListener;
+        leaders = new LeaderSet(context);
+        followers = new FollowerSet(context);
+    }
+
+    ReplicationContext getContext() {
+        return context;
+    }
+
+    LeaderSet getLeaders() {
+        return leaders;
+    }
+
+    FollowerSet getFollowers() {
+        return followers;
+    }
+
+    /** Applies the whole image, to the partitions that it assigns here and to the logs that are on disk. */
+    void applyImage(MetadataImage image) {
+        context.store().recordMetadataIndex(image.getIndex());
+        for (Topic topic : image.getTopics()) {
+            applyTopic(image, topic);
+        }
+        context.store().listPartitions().forEach(partitionId -> applyPartition(image, partitionId));
+    }
+
+    void applyUpdate(MetadataUpdate update) {
+        MetadataImage image = update.image();
+        context.store().recordMetadataIndex(image.getIndex());
+        Set<Integer> changedBrokerIds = new TreeSet<>();
+        boolean topicsRemoved = false;
+        for (MetadataRecord record : update.records()) {
+            if (record instanceof MetadataRecord.PutPartition put) {
+                if (isAssignedHere(put.state()) || replicas.containsKey(put.partitionId())) {
+                    applyPartition(image, put.partitionId());
+                }
+            } else if (record instanceof MetadataRecord.PutTopic put) {
+                Topic topic = image.findTopic(put.topicId());
+                if (topic != null && update.previousImage().findTopic(topic.id()) != null) {
+                    applyTopic(image, topic);
+                }
+            } else if (record instanceof MetadataRecord.PutBroker put) {
+                changedBrokerIds.add(put.broker().identity().brokerId());
+            } else if (record instanceof MetadataRecord.RemoveTopic) {
+                topicsRemoved = true;
+            }
+        }
+        if (topicsRemoved) {
+            context.store().listPartitions().stream()
+                    .filter(partitionId -> image.isTopicDeleted(partitionId.topicId()))
+                    .forEach(partitionId -> deleteReplica(partitionId, -1));
+        }
+        leaders.handleBrokerChanges(changedBrokerIds);
+    }
+
+    void handleDurablePosition(PartitionLog log) {
+        Replica replica = replicas.get(log.getPartitionId());
+        Role role = replica == null ? null : replica.getRole();
+        if (role != null) {
+            role.handleDurablePosition();
+        }
+    }
+
+    void handleTick() {
+        leaders.handleTick();
+        followers.handleTick();
+        context.proposals().handleTick();
+    }
+
+    /** Ends every role, and runs {@code onIdle} once no log is being changed. */
+    void close(Runnable onIdle) {
+        closed = true;
+        replicas.values().forEach(replica -> replica.closeRole(-1));
+        leaders.close();
+        followers.close();
+        context.proposals().close();
+        closeCallback = onIdle;
+        completeClose();
+    }
+
+    private void completeClose() {
+        Runnable callback = closeCallback;
+        if (callback != null && replicas.values().stream().noneMatch(Replica::isRewriting)) {
+            closeCallback = null;
+            callback.run();
+        }
+    }
+
+    private void applyTopic(MetadataImage image, Topic topic) {
+        int partitionIndex = 0;
+        for (PartitionState state : topic.partitions()) {
+            if (isAssignedHere(state)) {
+                applyPartition(image, new PartitionId(topic.id(), partitionIndex));
+            }
+            partitionIndex++;
+        }
+    }
+
+    private void applyPartition(MetadataImage image, PartitionId partitionId) {
+        Topic topic = image.findTopic(partitionId.topicId());
+        PartitionState state = image.findPartition(partitionId);
+        if (topic == null || state == null) {
+            // R12: data that the metadata does not mention is kept.
+            if (image.isTopicDeleted(partitionId.topicId())) {
+                deleteReplica(partitionId, -1);
+            }
+            return;
+        }
+        if (!isAssignedHere(state)) {
+            deleteReplica(partitionId, state.epoch());
+            return;
+        }
+        Replica replica = replicas.computeIfAbsent(
+                partitionId, id -> new Replica(context.store().getOrCreateLog(id), this::handleRewrite));
+        Role role = replica.getRole();
+        if (role != null && role.getEpoch() == state.epoch()) {
+            role.handleMetadata(topic, state);
+            return;
+        }
+        replica.closeRole(state.epoch());
+        if (!replica.isRewriting()) {
+            beginRole(replica, topic, state);
+        }
+    }
+
+    private void beginRole(Replica replica, Topic topic, PartitionState state) {
+        BrokerIncarnation leaderIdentity = state.leader();
+        if (leaderIdentity == null) {
+            replica.beginRole(new RecoveryCandidate(context, replica.getLog(), state.epoch()));
+        } else if (leaderIdentity.equals(context.identity())) {
+            Leader leader = leaders.addLeader(replica.getLog(), topic, state);
+            replica.beginRole(leader);
+            leadershipListener.accept(leader);
+        } else if (leaderIdentity.brokerId() != context.identity().brokerId()) {
+            replica.beginRole(followers.addFollower(replica, leaderIdentity, state));
+        }
+        // R2: a leadership of this broker's previous incarnation gives no role until the next election.
+    }
+
+    private void handleRewrite(Replica replica) {
+        if (closed) {
+            completeClose();
+        } else if (replica.getRole() == null) {
+            applyPartition(context.controller().getImage(), replica.getLog().getPartitionId());
+        }
+    }
+
+    private void deleteReplica(PartitionId partitionId, int knownEpoch) {
+        Replica replica = replicas.remove(partitionId);
+        if (replica != null) {
+            replica.closeRole(knownEpoch);
+        }
+        context.store().deleteLog(partitionId);
+    }
+
+    private boolean isAssignedHere(PartitionState state) {
+        return state.replicas().contains(context.identity().brokerId());
+    }
+}

@@ -1,0 +1,35 @@
+package io.epochlog.replication;
+
+/**
+ * Timing and flow control of replication.
+ *
+ * @param sendIntervalNanos the tick on which a busy leader sends to its followers
+ * @param stallTimeoutMs how long a follower may be silent, or take for one entry, before it leaves the ISR
+ * @param liveWindowBytes bytes that one leader may send to caught-up replicas before they are durable
+ * @param catchUpWindowBytes the same for replicas that are catching up
+ * @param maxReadBytes bytes read from one partition in one turn
+ * @param lookupEpochCount epochs that one truncation lookup carries
+ */
+public record ReplicationSettings(
+        long sendIntervalNanos,
+        long stallTimeoutMs,
+        int liveWindowBytes,
+        int catchUpWindowBytes,
+        int maxReadBytes,
+        int lookupEpochCount,
+        long retentionIntervalMs) {
+    public static final ReplicationSettings DEFAULTS =
+            new ReplicationSettings(2_000_000, 1_000, 8 << 20, 2 << 20, 1 << 20, 8, 1_000);
+
+    /** Period of all timeout checks. */
+    static final long TICK_INTERVAL_MS = 100;
+
+    /** An idle session carries a message in each direction at least this often. */
+    static final long HEARTBEAT_INTERVAL_MS = 300;
+
+    /** R10. */
+    static final long CONFIRMATION_TIMEOUT_MS = 2_000;
+
+    /** Period at which a caller that waits for the disk checks it again. */
+    static final long BACKLOG_POLL_INTERVAL_MS = 2;
+}

@@ -1,0 +1,17 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+
+/** What a replica does during one leader epoch. A new epoch always gets a new role (R1). */
+sealed interface Role permits Leader, Follower, RecoveryCandidate {
+    int getEpoch();
+
+    /** Applies a change within the epoch. */
+    default void handleMetadata(Topic topic, PartitionState state) {}
+
+    default void handleDurablePosition() {}
+
+    /** Ends the role; {@code knownEpoch} is the partition's latest epoch. The role never changes the log again. */
+    void close(int knownEpoch);
+}

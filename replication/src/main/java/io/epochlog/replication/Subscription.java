@@ -1,0 +1,205 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.replication.protocol.LeaderMessage.PartitionData;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.EpochHistory;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A follower's fetch of one partition in one epoch, on the leader: the cursor up to which the log has been sent. */
+final class Subscription {
+    private static final ByteBuffer NO_BATCHES = ByteBuffer.allocate(0);
+
+    private final LeaderSession session;
+    private final int handle;
+    private final Leader leader;
+    private final PartitionLog log;
+    private final FollowerProgress progress;
+
+    private int cursorEpoch;
+    private long cursorOffset;
+    private long sentHighWatermark;
+    private long sentLogStartOffset;
+
+    /** A log start that is known to lie inside the batch at the cursor, or -1. */
+    private long coveredLogStartOffset = -1;
+
+    private boolean reachedLogEnd;
+
+    /** Whether it is in a lane's queue, or reading. Only one turn is under way at a time. */
+    private boolean turnPending;
+
+    private boolean boundsPending;
+    private boolean closed;
+
+    Subscription(LeaderSession session, int handle, Leader leader, LogPosition start) {
+        this.session = session;
+        this.handle = handle;
+        this.leader = leader;
+        log = leader.getLog();
+        cursorEpoch = start.epoch();
+        cursorOffset = start.offset();
+        progress = leader.attachFollower(session.getFollower(), this);
+        requestBounds();
+    }
+
+    /** Returns whether a log that ends at {@code position} is a prefix of {@code log}. */
+    static boolean isPrefix(LogPosition position, PartitionLog log) {
+        EpochHistory history = log.getEpochHistory();
+        LogPosition epochEnd = history.findEpochEnd(position.epoch(), log.getLogEndOffset());
+        return epochEnd.epoch() == position.epoch()
+                && position.offset() <= epochEnd.offset()
+                && position.offset()
+                        >= history.findEpochEnd(Math.max(position.epoch(), 0) - 1, log.getLogEndOffset())
+                                .offset();
+    }
+
+    LeaderSession getSession() {
+        return session;
+    }
+
+    Leader getLeader() {
+        return leader;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+        session.removeSubscription(handle);
+        progress.detachSubscription(this);
+        leader.watch();
+    }
+
+    void handleDurablePosition(LogPosition position) {
+        if (position.epoch() > cursorEpoch || position.offset() > cursorOffset) {
+            throw new MalformedDataException("durable position=" + position + " of partition=" + log.getPartitionId()
+                    + " is past what was sent, " + new LogPosition(cursorEpoch, cursorOffset));
+        }
+        leader.handleFollowerPosition(progress, position);
+    }
+
+    void requestRecords() {
+        if (!turnPending) {
+            turnPending = true;
+            boolean live = progress.isRequired() || (reachedLogEnd && progress.healthy) || !leader.hasEnoughReplicas();
+            session.getScheduler().enqueueRecords(this, live);
+        }
+    }
+
+    void requestBounds() {
+        if (!boundsPending) {
+            boundsPending = true;
+            session.getScheduler().enqueueBounds(this);
+        }
+    }
+
+    void sendBounds(Consumer<PartitionData> sink) {
+        boundsPending = false;
+        if (!closed
+                && (sentHighWatermark != log.getHighWatermark()
+                        || sentLogStartOffset != leader.getLogStartForFollower(cursorOffset))) {
+            sink.accept(createData(List.of(), NO_BATCHES));
+        }
+    }
+
+    /** Sends the history entries at the cursor, then batches up to the next entry. */
+    void takeTurn(SendScheduler.Lane lane, int maxBytes) {
+        if (closed) {
+            return;
+        }
+        long readOffset = Math.max(cursorOffset, log.getLogStartOffset());
+        if (readOffset > cursorOffset && readOffset != coveredLogStartOffset) {
+            sendSnapshot(lane);
+            return;
+        }
+        long endOffset = cursorEpoch == leader.getEpoch() ? log.getLogEndOffset() : sendEpochStarts(lane);
+        if (readOffset >= endOffset) {
+            endTurn();
+            return;
+        }
+        ByteBuffer batches = log.readCached(readOffset, endOffset, maxBytes);
+        if (batches != null) {
+            sendBatches(lane, batches);
+            return;
+        }
+        lane.beginRead();
+        log.read(readOffset, endOffset, maxBytes, result -> {
+            lane.endRead();
+            if (!closed) {
+                sendBatches(lane, result);
+            }
+        });
+    }
+
+    void endTurn() {
+        turnPending = false;
+        reachedLogEnd = cursorEpoch == leader.getEpoch() && cursorOffset == log.getLogEndOffset();
+        if (!reachedLogEnd && !closed) {
+            requestRecords();
+        }
+    }
+
+    /** R3: history entries are replicated in log order, empty epochs included. Returns where the cursor's epoch ends. */
+    private long sendEpochStarts(SendScheduler.Lane lane) {
+        List<Integer> startedEpochs = new ArrayList<>();
+        EpochEntry next = log.getEpochHistory().findNextEntry(cursorEpoch);
+        while (next != null && next.startOffset() == cursorOffset) {
+            cursorEpoch = next.epoch();
+            startedEpochs.add(cursorEpoch);
+            next = log.getEpochHistory().findNextEntry(cursorEpoch);
+        }
+        if (!startedEpochs.isEmpty()) {
+            lane.sendData(createData(startedEpochs, NO_BATCHES));
+        }
+        return next == null ? log.getLogEndOffset() : next.startOffset();
+    }
+
+    private void sendBatches(SendScheduler.Lane lane, ByteBuffer batches) {
+        if (!batches.hasRemaining() || BatchHeader.getBaseOffset(batches, batches.position()) != cursorOffset) {
+            coveredLogStartOffset = -1;
+            session.getScheduler().enqueueRetry(this);
+            return;
+        }
+        cursorOffset = BatchHeader.findEndOffset(batches);
+        lane.sendData(createData(List.of(), batches));
+        endTurn();
+    }
+
+    /** R11: the follower is below the log start. */
+    private void sendSnapshot(SendScheduler.Lane lane) {
+        long logStartOffset = log.getLogStartOffset();
+        lane.beginRead();
+        log.createSnapshot(snapshot -> {
+            lane.endRead();
+            if (closed) {
+                return;
+            }
+            if (snapshot == null) {
+                session.getScheduler().enqueueRetry(this);
+            } else if (snapshot.offset() <= cursorOffset) {
+                coveredLogStartOffset = logStartOffset;
+                endTurn();
+            } else {
+                // Data of this handle that is still queued must not arrive after the snapshot.
+                close();
+                session.sendResponse();
+                session.sendSnapshot(handle, snapshot);
+            }
+        });
+    }
+
+    private PartitionData createData(List<Integer> startedEpochs, ByteBuffer batches) {
+        sentHighWatermark = log.getHighWatermark();
+        sentLogStartOffset = leader.getLogStartForFollower(cursorOffset);
+        return new PartitionData(handle, startedEpochs, batches, sentHighWatermark, sentLogStartOffset);
+    }
+}

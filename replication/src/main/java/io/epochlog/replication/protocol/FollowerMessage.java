@@ -1,0 +1,48 @@
+package io.epochlog.replication.protocol;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.WireTag;
+import java.util.List;
+
+/**
+ * What a follower sends on its session with one leader. A <em>handle</em> is the follower's number for one partition in
+ * one leader epoch. It is never reused in a session, so it carries the epoch (R1).
+ */
+public sealed interface FollowerMessage {
+    Codec<FollowerMessage> CODEC = Codec.deriveFrom(FollowerMessage.class);
+
+    /** The first message, which binds the session to the follower's incarnation (R2). */
+    @WireTag(1)
+    record Hello(long incarnation) implements FollowerMessage {}
+
+    /**
+     * Everything that changed since the previous fetch. The leader processes the components in order.
+     *
+     * @param liveLimitBytes the total of record bytes that the leader may send to caught-up replicas in this session
+     * @param catchUpLimitBytes the same for replicas that are catching up
+     * @param probeSequence the latest probe that the follower has received
+     */
+    @WireTag(2)
+    record Fetch(
+            List<Departure> departures,
+            List<EpochLookup> lookups,
+            List<FetchStart> starts,
+            List<DurablePosition> positions,
+            long liveLimitBytes,
+            long catchUpLimitBytes,
+            long probeSequence)
+            implements FollowerMessage {}
+
+    /** The follower has left the handle's epoch; the highest that it knows is {@code knownEpoch}. */
+    record Departure(int handle, int knownEpoch) {}
+
+    /** R6: asks the leader of {@code leaderEpoch} where each of {@code epochs} ends. */
+    record EpochLookup(int handle, PartitionId partitionId, int leaderEpoch, List<Integer> epochs) {}
+
+    /** Asks for everything after {@code position}, now and as it is appended. */
+    record FetchStart(int handle, PartitionId partitionId, int leaderEpoch, LogPosition position) {}
+
+    record DurablePosition(int handle, int epoch, long offset) {}
+}

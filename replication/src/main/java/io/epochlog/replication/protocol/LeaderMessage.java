@@ -1,0 +1,39 @@
+package io.epochlog.replication.protocol;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.WireTag;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** What a leader sends on a follower's session. */
+public sealed interface LeaderMessage {
+    Codec<LeaderMessage> CODEC = Codec.deriveFrom(LeaderMessage.class);
+
+    /**
+     * Everything that changed since the previous response.
+     *
+     * @param liveBytes the total of record bytes sent to caught-up replicas in this session
+     * @param catchUpBytes the same for replicas that are catching up
+     * @param probeSequence the follower echoes a new value at once (R10)
+     */
+    @WireTag(1)
+    record Response(
+            List<EpochAnswer> answers,
+            List<PartitionData> partitions,
+            long liveBytes,
+            long catchUpBytes,
+            long probeSequence)
+            implements LeaderMessage {}
+
+    /** R11: part of an encoded log snapshot. It ends the handle's fetch, which the follower then starts again. */
+    @WireTag(2)
+    record SnapshotPart(int handle, ByteBuffer bytes, boolean last) implements LeaderMessage {}
+
+    /** For each epoch of a lookup, in order: the leader's largest epoch that is not above it, and where that ends. */
+    record EpochAnswer(int handle, List<LogPosition> epochEnds) {}
+
+    /** The continuation of a log: first history entries at its end, then batches of the last epoch. */
+    record PartitionData(
+            int handle, List<Integer> startedEpochs, ByteBuffer batches, long highWatermark, long logStartOffset) {}
+}
