@@ -7,6 +7,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>epochlog-cli</artifactId>
+  <properties>
+    <!-- bin/epochlog overrides both to get the same distribution unpacked. -->
+    <distribution.format>tar.gz</distribution.format>
+    <distribution.directory>${maven.multiModuleProjectDirectory}/target</distribution.directory>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
@@ -33,4 +38,44 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/main/assembly/distribution.xml</descriptor>
+              </descriptors>
+              <formats>
+                <format>${distribution.format}</format>
+              </formats>
+              <finalName>epochlog-${project.version}</finalName>
+              <outputDirectory>${distribution.directory}</outputDirectory>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,75 @@
+package io.epochlog.cli;
+
+import io.epochlog.launcher.LocalCluster;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Groups the commands that act on a whole cluster. */
+@Command(
+        name = "cluster",
+        description = "Start, stop and check a cluster.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            ClusterStartCommand.class,
+            ClusterCommand.StartNodeCommand.class,
+            ClusterCommand.StopCommand.class,
+            ClusterHealthCommand.class,
+        })
+final class ClusterCommand {
+    static final class DirectoryOption {
+        @Option(
+                names = "--data-directory",
+                paramLabel = "DIR",
+                description = "Directory of the local cluster. Default: ${DEFAULT-VALUE}.")
+        Path path = Path.of("epochlog-data");
+    }
+
+    @Command(name = "start-node", description = "Start one stopped node of a local cluster in the background.")
+    static final class StartNodeCommand implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Mixin
+        DirectoryOption directory;
+
+        @Option(
+                names = "--node-id",
+                paramLabel = "ID",
+                required = true,
+                description = "ID of the node in cluster.json.")
+        int nodeId;
+
+        @Override
+        public void run() {
+            LocalCluster cluster = LocalCluster.open(directory.path);
+            cluster.startNode(nodeId);
+            command.commandLine()
+                    .getOut()
+                    .printf(
+                            "Started %s with pid %d.%n",
+                            cluster.getNode(nodeId), cluster.getPid(nodeId).orElse(-1));
+        }
+    }
+
+    @Command(name = "stop", description = "Stop all nodes of a local cluster. Their data is kept.")
+    static final class StopCommand implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Mixin
+        DirectoryOption directory;
+
+        @Override
+        public void run() {
+            command.commandLine()
+                    .getOut()
+                    .printf(
+                            "Stopped %d nodes.%n",
+                            LocalCluster.open(directory.path).stopCluster());
+        }
+    }
+}

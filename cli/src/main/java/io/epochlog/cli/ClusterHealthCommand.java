@@ -1,0 +1,62 @@
+package io.epochlog.cli;
+
+import io.epochlog.launcher.ClusterHealth;
+import io.epochlog.launcher.Polling;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Reports broker liveness and partition availability through the exit code. */
+@Command(
+        name = "health",
+        description = "Check that every partition has a leader and a complete in-sync set.",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:healthy",
+            "1:unreachable",
+            "2:invalid arguments",
+            "3:degraded: all partitions accept writes, but a replica is not in sync",
+            "4:unavailable: a partition refuses writes"
+        })
+final class ClusterHealthCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions connection;
+
+    @Mixin
+    OutputOptions output;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "DURATION",
+            arity = "0..1",
+            fallbackValue = "60s",
+            description = "Poll until the cluster is healthy, at most this long. Without a value: 60s.")
+    Duration waitTimeout = Duration.ZERO;
+
+    @Override
+    public Integer call() {
+        ClusterHealth health = Polling.pollUntil(
+                waitTimeout,
+                Duration.ofMillis(250),
+                this::fetchHealth,
+                result -> result.status() == ClusterHealth.Status.HEALTHY);
+        output.print(health, health::formatSummary);
+        return switch (health.status()) {
+            case HEALTHY -> 0;
+            case UNREACHABLE -> 1;
+            case DEGRADED -> 3;
+            case UNAVAILABLE -> 4;
+        };
+    }
+
+    private ClusterHealth fetchHealth() {
+        try (Admin admin = connection.createAdmin()) {
+            return ClusterHealth.fetchHealth(admin);
+        } catch (CommandException e) {
+            return ClusterHealth.createUnreachable(e);
+        }
+    }
+}

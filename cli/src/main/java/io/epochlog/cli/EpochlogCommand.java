@@ -1,0 +1,38 @@
+package io.epochlog.cli;
+
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The root of the command tree. */
+@Command(
+        name = "epochlog",
+        description = "A partitioned, replicated commit log for stock Kafka clients.",
+        synopsisSubcommandLabel = "COMMAND",
+        versionProvider = EpochlogCommand.VersionProvider.class,
+        subcommands = {
+            ClusterCommand.class,
+        })
+final class EpochlogCommand {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean isHelpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean isVersionRequested;
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "epochlog "
+                        + Objects.requireNonNullElse(
+                                Main.class.getPackage().getImplementationVersion(), "(unpackaged build)")
+            };
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.epochlog.launcher;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a cluster as Kafka clients see it, internal partitions included.
+ *
+ * @param missingBrokers brokers that are assigned replicas but are not live
+ * @param offlinePartitions partitions without a leader
+ * @param readOnlyPartitions partitions with a leader but fewer than two in-sync replicas
+ * @param underReplicatedPartitions writable partitions with a replica that is not in sync
+ * @param error why the cluster is unreachable; null otherwise
+ */
+public record ClusterHealth(
+        Status status,
+        List<Integer> liveBrokers,
+        List<Integer> missingBrokers,
+        int partitionCount,
+        List<String> offlinePartitions,
+        List<String> readOnlyPartitions,
+        List<String> underReplicatedPartitions,
+        @Nullable String error) {
+    private static final int MIN_WRITABLE_ISR_SIZE = 2;
+    private static final int MAX_LISTED_PARTITION_COUNT = 8;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    public enum Status {
+        HEALTHY,
+        DEGRADED,
+        UNAVAILABLE,
+        UNREACHABLE;
+
+        @JsonValue
+        public String getName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** Queries the cluster once. A failed request yields the status {@code UNREACHABLE}. */
+    public static ClusterHealth fetchHealth(Admin admin) {
+        try {
+            List<Integer> liveBrokers = admin.describeCluster().nodes().get().stream()
+                    .map(Node::id)
+                    .sorted()
+                    .toList();
+            Set<String> topicNames = admin.listTopics(new ListTopicsOptions().listInternal(true))
+                    .names()
+                    .get();
+            List<TopicDescription> topics = new ArrayList<>();
+            for (KafkaFuture<TopicDescription> topic :
+                    new TreeMap<>(admin.describeTopics(topicNames).topicNameValues()).values()) {
+                try {
+                    topics.add(topic.get());
+                } catch (ExecutionException e) {
+                    // A topic that was deleted between the two requests is not a failure.
+                    if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+                        throw e;
+                    }
+                }
+            }
+            return evaluateHealth(liveBrokers, topics);
+        } catch (ExecutionException e) {
+            return createUnreachable(Objects.requireNonNullElse(e.getCause(), e));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new LauncherException("interrupted while querying the cluster", e);
+        }
+    }
+
+    public static ClusterHealth createUnreachable(Throwable failure) {
+        return new ClusterHealth(
+                Status.UNREACHABLE, List.of(), List.of(), 0, List.of(), List.of(), List.of(), failure.getMessage());
+    }
+
+    /** Returns the first result that satisfies {@code isExpected}, or the last result after {@code timeout}. */
+    public static ClusterHealth pollHealth(Admin admin, Duration timeout, Predicate<ClusterHealth> isExpected) {
+        return Polling.pollUntil(timeout, POLL_INTERVAL, () -> fetchHealth(admin), isExpected);
+    }
+
+    static ClusterHealth evaluateHealth(List<Integer> liveBrokers, List<TopicDescription> topics) {
+        Set<Integer> liveBrokerSet = new HashSet<>(liveBrokers);
+        Set<Integer> missingBrokers = new TreeSet<>();
+        List<String> offline = new ArrayList<>();
+        List<String> readOnly = new ArrayList<>();
+        List<String> underReplicated = new ArrayList<>();
+        int partitionCount = 0;
+        for (TopicDescription topic : topics) {
+            for (TopicPartitionInfo partition : topic.partitions()) {
+                partitionCount++;
+                partition.replicas().stream()
+                        .map(Node::id)
+                        .filter(id -> !liveBrokerSet.contains(id))
+                        .forEach(missingBrokers::add);
+                long liveIsrSize = partition.isr().stream()
+                        .filter(node -> liveBrokerSet.contains(node.id()))
+                        .count();
+                String name = topic.name() + "-" + partition.partition();
+                if (partition.leader() == null
+                        || !liveBrokerSet.contains(partition.leader().id())) {
+                    offline.add(name);
+                } else if (liveIsrSize < MIN_WRITABLE_ISR_SIZE) {
+                    readOnly.add(name);
+                } else if (liveIsrSize < partition.replicas().size()) {
+                    underReplicated.add(name);
+                }
+            }
+        }
+        Status status = Status.HEALTHY;
+        if (liveBrokers.size() < MIN_WRITABLE_ISR_SIZE || !offline.isEmpty() || !readOnly.isEmpty()) {
+            status = Status.UNAVAILABLE;
+        } else if (!underReplicated.isEmpty()) {
+            status = Status.DEGRADED;
+        }
+        return new ClusterHealth(
+                status,
+                liveBrokers,
+                List.copyOf(missingBrokers),
+                partitionCount,
+                offline,
+                readOnly,
+                underReplicated,
+                null);
+    }
+
+    public boolean acceptsWrites() {
+        return status == Status.HEALTHY || status == Status.DEGRADED;
+    }
+
+    public String formatSummary() {
+        if (status == Status.UNREACHABLE) {
+            return status.getName() + ": " + error;
+        }
+        return "%s: %d live brokers, %d partitions".formatted(status.getName(), liveBrokers.size(), partitionCount)
+                + formatProblem("missing brokers", missingBrokers)
+                + formatProblem("partitions without a leader", offlinePartitions)
+                + formatProblem("partitions with fewer than two in-sync replicas", readOnlyPartitions)
+                + formatProblem("under-replicated partitions", underReplicatedPartitions);
+    }
+
+    private static String formatProblem(String label, List<?> items) {
+        if (items.isEmpty()) {
+            return "";
+        }
+        String examples = items.stream()
+                .limit(MAX_LISTED_PARTITION_COUNT)
+                .map(Object::toString)
+                .collect(Collectors.joining(", "));
+        return "\n%s (%d): %s%s"
+                .formatted(label, items.size(), examples, items.size() > MAX_LISTED_PARTITION_COUNT ? ", ..." : "");
+    }
+}

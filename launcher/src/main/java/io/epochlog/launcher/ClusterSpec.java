@@ -1,0 +1,137 @@
+package io.epochlog.launcher;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The layout of a local cluster. Brokers have the IDs 0 to {@code brokerCount - 1}, controllers start at
+ * {@link #FIRST_CONTROLLER_ID}. Ports are contiguous from {@code basePort}: the brokers' Kafka ports, their peer
+ * ports, their metrics ports, then a peer port and a metrics port for each controller.
+ *
+ * @param brokerCpus one taskset CPU list for each broker, or none
+ * @param settings configuration keys of every node
+ * @param jvmOptions options that follow those of the role's jvm-options file
+ */
+public record ClusterSpec(
+        int brokerCount,
+        int controllerCount,
+        int basePort,
+        List<String> brokerCpus,
+        Map<String, String> settings,
+        List<String> jvmOptions,
+        Map<Integer, NodeOverrides> nodeOverrides) {
+    public static final int FIRST_CONTROLLER_ID = 1000;
+    public static final ClusterSpec DEFAULTS = new ClusterSpec(3, 3, 9092, List.of(), Map.of(), List.of(), Map.of());
+
+    private static final int MIN_BROKER_COUNT = 3;
+    private static final int MAX_PORT = 65_535;
+    private static final Pattern CPU_LIST = Pattern.compile("\\d+(-\\d+)?(,\\d+(-\\d+)?)*");
+
+    public ClusterSpec withBrokerCount(int count) {
+        return new ClusterSpec(count, controllerCount, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
+    }
+
+    public ClusterSpec withControllerCount(int count) {
+        return new ClusterSpec(brokerCount, count, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
+    }
+
+    public ClusterSpec withBasePort(int port) {
+        return new ClusterSpec(brokerCount, controllerCount, port, brokerCpus, settings, jvmOptions, nodeOverrides);
+    }
+
+    public ClusterSpec withBrokerCpus(List<String> cpuLists) {
+        return new ClusterSpec(brokerCount, controllerCount, basePort, cpuLists, settings, jvmOptions, nodeOverrides);
+    }
+
+    /** Adds to the existing settings; a repeated key takes the new value. */
+    public ClusterSpec withSettings(Map<String, String> additions) {
+        Map<String, String> merged = new TreeMap<>(settings);
+        merged.putAll(additions);
+        return new ClusterSpec(brokerCount, controllerCount, basePort, brokerCpus, merged, jvmOptions, nodeOverrides);
+    }
+
+    public ClusterSpec withJvmOptions(List<String> options) {
+        return new ClusterSpec(brokerCount, controllerCount, basePort, brokerCpus, settings, options, nodeOverrides);
+    }
+
+    public ClusterSpec withNodeOverrides(int nodeId, NodeOverrides overrides) {
+        Map<Integer, NodeOverrides> merged = new TreeMap<>(nodeOverrides);
+        merged.put(nodeId, overrides);
+        return new ClusterSpec(brokerCount, controllerCount, basePort, brokerCpus, settings, jvmOptions, merged);
+    }
+
+    public int countPorts() {
+        return 3 * brokerCount + 2 * controllerCount;
+    }
+
+    /** Returns the brokers, then the controllers. */
+    public List<NodeSpec> listNodes() {
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (int id = 0; id < brokerCount; id++) {
+            int kafkaPort = basePort + id;
+            nodes.add(new NodeSpec(
+                    id,
+                    NodeRole.BROKER,
+                    findOverrides(id).host(),
+                    kafkaPort,
+                    kafkaPort + brokerCount,
+                    kafkaPort + 2 * brokerCount));
+        }
+        for (int index = 0; index < controllerCount; index++) {
+            int id = FIRST_CONTROLLER_ID + index;
+            int peerPort = basePort + 3 * brokerCount + 2 * index;
+            nodes.add(new NodeSpec(id, NodeRole.CONTROLLER, findOverrides(id).host(), null, peerPort, peerPort + 1));
+        }
+        return nodes;
+    }
+
+    public List<NodeSpec> listNodes(NodeRole role) {
+        return listNodes().stream().filter(node -> node.role() == role).toList();
+    }
+
+    public String formatBootstrapServers() {
+        return listNodes(NodeRole.BROKER).stream()
+                .map(NodeSpec::getKafkaAddress)
+                .collect(Collectors.joining(","));
+    }
+
+    NodeOverrides findOverrides(int nodeId) {
+        return nodeOverrides.getOrDefault(nodeId, NodeOverrides.NONE);
+    }
+
+    /** Throws {@link LauncherException} if no cluster can run with this layout. */
+    void validateLayout() {
+        if (brokerCount < MIN_BROKER_COUNT || brokerCount > FIRST_CONTROLLER_ID) {
+            throw new LauncherException("brokers=%d is outside %d..%d; every partition has at least three replicas"
+                    .formatted(brokerCount, MIN_BROKER_COUNT, FIRST_CONTROLLER_ID));
+        }
+        if (controllerCount != 1 && controllerCount != 3) {
+            throw new LauncherException(
+                    "controllers=%d is not supported; use 3, or 1 for development".formatted(controllerCount));
+        }
+        if (basePort < 1 || basePort > MAX_PORT - countPorts() + 1) {
+            throw new LauncherException("base-port=%d is outside 1..%d; the cluster uses %d consecutive ports"
+                    .formatted(basePort, MAX_PORT - countPorts() + 1, countPorts()));
+        }
+        if (!brokerCpus.isEmpty() && brokerCpus.size() != brokerCount) {
+            throw new LauncherException(
+                    "broker-cpus has %d CPU lists, but brokers=%d".formatted(brokerCpus.size(), brokerCount));
+        }
+        for (String cpuList : brokerCpus) {
+            if (!CPU_LIST.matcher(cpuList).matches()) {
+                throw new LauncherException(
+                        "broker-cpus contains '%s', which is not a CPU list such as 0-1 or 0,2".formatted(cpuList));
+            }
+        }
+        for (String key : settings.keySet()) {
+            if (NodeConfigFile.GENERATED_KEYS.contains(key)) {
+                throw new LauncherException(
+                        "setting %s is derived from the cluster layout and cannot be set for all nodes".formatted(key));
+            }
+        }
+    }
+}

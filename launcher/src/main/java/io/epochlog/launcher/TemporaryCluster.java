@@ -1,0 +1,64 @@
+package io.epochlog.launcher;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A cluster on free ports in a new directory. Closing it, or the exit of this JVM, kills its nodes and deletes the
+ * directory. Thread-safe.
+ */
+public final class TemporaryCluster implements AutoCloseable {
+    private final LocalCluster cluster;
+    private final PortRange ports;
+    private final Thread shutdownHook = new Thread(this::deleteCluster, "temporary-cluster-cleanup");
+    private boolean isDeleted;
+
+    private TemporaryCluster(Path directory, PortRange ports) {
+        this.cluster = new LocalCluster(directory, ProcessLifetime.ATTACHED);
+        this.ports = ports;
+    }
+
+    /** Starts {@code spec} in a new child of {@code parentDirectory}. The base port of {@code spec} is ignored. */
+    public static TemporaryCluster start(Path parentDirectory, ClusterSpec spec) {
+        spec.validateLayout();
+        Path directory;
+        try {
+            directory =
+                    Files.createTempDirectory(Files.createDirectories(parentDirectory.toAbsolutePath()), "epochlog-");
+        } catch (IOException e) {
+            throw new LauncherException("cannot create a directory in " + parentDirectory, e);
+        }
+        TemporaryCluster temporary = new TemporaryCluster(directory, PortRange.reservePorts(spec.countPorts()));
+        Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
+        try {
+            temporary.cluster.startCluster(spec.withBasePort(temporary.ports.getBasePort()));
+        } catch (RuntimeException e) {
+            temporary.close();
+            throw e;
+        }
+        return temporary;
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    @Override
+    public void close() {
+        deleteCluster();
+        if (!JvmShutdown.isInProgress()) {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        }
+    }
+
+    private synchronized void deleteCluster() {
+        if (isDeleted) {
+            return;
+        }
+        isDeleted = true;
+        try (ports) {
+            cluster.deleteCluster();
+        }
+    }
+}
