@@ -1,0 +1,181 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.disk.Disk;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * MicroRaft's store, called on the state thread. MicroRaft expects a write to be durable on return; this store only
+ * queues it. Every effect that depends on a write must therefore pass through {@link #runWhenDurable}.
+ *
+ * <p>The log thread writes one batch at a time, in order, with one sync. The snapshot thread writes snapshots.
+ */
+final class AsyncStore implements RaftStore {
+    private final EventLoop loop;
+    private final EventLoop logLoop;
+    private final EventLoop snapshotLoop;
+    private final Disk disk;
+    private final LogFile logFile;
+    private final Metrics.Histogram syncDuration;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private List<DiskAction> nextBatch = new ArrayList<>();
+    private long queuedWriteCount;
+    private long durableWriteCount;
+    private int pendingInstallCount;
+    private boolean batchInProgress;
+
+    AsyncStore(NodeRuntime runtime, QuorumConfig config) {
+        loop = runtime.loop();
+        logLoop = runtime.threads().startLoop("raft-log");
+        snapshotLoop = runtime.threads().startLoop("raft-snapshot");
+        disk = runtime.disk();
+        logFile = new LogFile(disk, config);
+        syncDuration = runtime.metrics().createHistogram("raft_sync_seconds", "Time to write and sync a batch");
+    }
+
+    void recoverState(Consumer<RecoveredState> callback) {
+        runOnDiskThread(logLoop, () -> {
+            RecoveredState state = logFile.recoverState();
+            loop.execute(() -> callback.accept(state));
+        });
+    }
+
+    /** Runs {@code task} once all earlier writes are durable: at once if they are, and always in call order. */
+    void runWhenDurable(Runnable task) {
+        if (durableWriteCount == queuedWriteCount && waiters.isEmpty()) {
+            task.run();
+        } else {
+            waiters.add(new Waiter(queuedWriteCount, task));
+        }
+    }
+
+    void persistTerm(int term) {
+        queueWrite(() -> logFile.appendRecord(new FileRecord.Term(term)));
+    }
+
+    /** Serializes and writes a snapshot of the local log. Later writes do not wait for it. */
+    void persistLocalSnapshot(Supplier<Snapshot> serializer, Consumer<Snapshot> serializationCallback) {
+        runOnDiskThread(snapshotLoop, () -> {
+            Snapshot snapshot = serializer.get();
+            loop.execute(() -> serializationCallback.accept(snapshot));
+            SnapshotFile.writeSnapshot(disk, snapshot);
+            loop.execute(() -> queueWrite(() -> logFile.compactLog(snapshot.position())));
+        });
+    }
+
+    /** Writes a snapshot from the leader. It replaces the log, so later writes wait for it. */
+    void persistReceivedSnapshot(Snapshot snapshot) {
+        pendingInstallCount++;
+        queueWrite(() -> logFile.compactLog(snapshot.position()));
+        runOnDiskThread(snapshotLoop, () -> {
+            SnapshotFile.writeSnapshot(disk, snapshot);
+            loop.execute(() -> {
+                pendingInstallCount--;
+                submitBatch();
+            });
+        });
+    }
+
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState state) {
+        persistTerm(state.getTerm());
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> entries) {
+        for (LogEntry entry : entries) {
+            FileRecord record = RaftModels.toRecord(entry);
+            queueWrite(() -> logFile.appendRecord(record));
+        }
+    }
+
+    // The log file's first record holds the membership, which never changes.
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+    // The entry or snapshot that follows a truncation implies it.
+    @Override
+    public void truncateLogEntriesFrom(long index) {}
+
+    // Snapshots are stored whole, and the log is compacted once they are durable.
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
+    @Override
+    public void deleteSnapshotChunks(long index, int chunkCount) {}
+
+    @Override
+    public void truncateLogEntriesUntil(long index) {}
+
+    // Every batch ends with a sync.
+    @Override
+    public void flush() {}
+
+    private void queueWrite(DiskAction write) {
+        if (nextBatch.isEmpty() && !batchInProgress) {
+            loop.execute(this::submitBatch);
+        }
+        nextBatch.add(write);
+        queuedWriteCount++;
+    }
+
+    private void submitBatch() {
+        if (batchInProgress || pendingInstallCount > 0 || nextBatch.isEmpty()) {
+            return;
+        }
+        List<DiskAction> batch = nextBatch;
+        nextBatch = new ArrayList<>();
+        batchInProgress = true;
+        runOnDiskThread(logLoop, () -> {
+            long startNanos = logLoop.getMonotonicNanos();
+            for (DiskAction write : batch) {
+                write.run();
+            }
+            logFile.sync();
+            syncDuration.recordNanos(logLoop.getMonotonicNanos() - startNanos);
+            loop.execute(() -> completeBatch(batch.size()));
+        });
+    }
+
+    private void completeBatch(int writeCount) {
+        durableWriteCount += writeCount;
+        batchInProgress = false;
+        submitBatch();
+        while (!waiters.isEmpty() && waiters.getFirst().writeCount() <= durableWriteCount) {
+            waiters.removeFirst().task().run();
+        }
+    }
+
+    private static void runOnDiskThread(EventLoop diskLoop, DiskAction action) {
+        diskLoop.execute(() -> {
+            try {
+                action.run();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot access the metadata log: " + e.getMessage(), e);
+            }
+        });
+    }
+
+    private interface DiskAction {
+        void run() throws IOException;
+    }
+
+    private record Waiter(long writeCount, Runnable task) {}
+}

@@ -1,0 +1,161 @@
+package io.epochlog.raft;
+
+import io.epochlog.raft.PeerMessage.Ballot;
+import io.epochlog.raft.PeerMessage.BallotResult;
+import io.epochlog.raft.PeerMessage.Status;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Metrics;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.util.concurrent.Executor;
+
+/**
+ * Decides when elections start, on the state thread. It affects only liveness: heartbeats do not wait for the disk,
+ * a leader known to be gone is replaced at once, and two voters rarely become candidates together.
+ */
+final class ElectionPolicy {
+    private static final int MAX_BACKOFF_EXPONENT = 5;
+
+    private final VoterContext context;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final ScaledClock clock;
+    private final Executor executor;
+    private final EventLoop loop;
+    private final int intervalMs;
+    private final Metrics.Counter electionCounter;
+    private int failedElectionCount;
+    private long yieldDeadlineMs;
+    private boolean requesterHasPriority;
+
+    ElectionPolicy(VoterContext context, RaftNodeImpl node, ScaledClock clock, Executor executor) {
+        this.context = context;
+        this.node = node;
+        this.clock = clock;
+        state = node.state();
+        this.executor = executor;
+        loop = context.runtime().loop();
+        intervalMs = context.config().settings().heartbeatIntervalMs();
+        electionCounter =
+                context.runtime().metrics().createCounter("raft_elections_total", "Candidacies of this voter");
+    }
+
+    void handleStatus(int peerId, Status status) {
+        VoterId peer = new VoterId(peerId);
+        if (status.joined() && status.term() > state.term()) {
+            adoptTerm(status.term());
+        }
+        boolean sameTerm = status.joined() && status.term() == state.term();
+        if (state.role() == RaftRole.LEADER) {
+            if (sameTerm && status.leaderId() == context.config().localId()) {
+                state.leaderState().getFollowerState(peer).responseReceived(-1, clock.millis());
+            }
+        } else if (sameTerm && status.leaderId() == peerId) {
+            followLeader(peer);
+        } else if (sameTerm || !status.joined()) {
+            handleLeaderLoss(peerId);
+        }
+    }
+
+    /** Starts an election without waiting for the timeout, if {@code peerId} is the leader. */
+    void handleLeaderLoss(int peerId) {
+        if (VoterId.toNodeId(state.leader()) != peerId) {
+            return;
+        }
+        node.leader(null);
+        clock.skipLeaderTimeout();
+        // Both followers notice at the same time. The delay lets each hear of the loss before the other's request.
+        int rank = (int) context.config().getPeerIds().stream()
+                .filter(id -> id != peerId && id < context.config().localId())
+                .count();
+        loop.scheduleMs((1L + 4L * rank) * intervalMs / 20, () -> executor.execute(this::requestPreVotes));
+    }
+
+    /** Replaces MicroRaft's election timeout, which includes the time to sync and skips the pre-vote on a retry. */
+    void startElectionTimer() {
+        electionCounter.increment();
+        int term = state.term();
+        long timeoutMs = (2L * intervalMs) << Math.min(failedElectionCount, MAX_BACKOFF_EXPONENT);
+        long jitteredMs = timeoutMs + context.runtime().random().nextLong(timeoutMs / 2);
+        context.store()
+                .runWhenDurable(() -> loop.scheduleMs(
+                        jitteredMs,
+                        () -> executor.execute(() -> {
+                            if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
+                                failedElectionCount++;
+                                node.toFollower(term);
+                                requestPreVotes();
+                            }
+                        })));
+    }
+
+    void handleTick() {
+        if (state.leader() != null) {
+            failedElectionCount = 0;
+        }
+    }
+
+    /** Returns whether MicroRaft may see {@code message}. */
+    boolean admitInbound(int peerId, PeerMessage message) {
+        if (message instanceof Ballot ballot) {
+            int order = ballot.lastPosition()
+                    .compareTo(RaftModels.getPosition(state.log().lastLogOrSnapshotEntry()));
+            requesterHasPriority = state.preCandidateState() == null
+                    || order > 0
+                    || peerId < context.config().localId();
+        }
+        return !(message instanceof BallotResult result && result.preVote() && isYielding());
+    }
+
+    /** Returns whether {@code message} may be sent. After supporting a candidate, a voter does not compete with it. */
+    boolean admitOutbound(int peerId, PeerMessage message) {
+        if (message instanceof BallotResult result
+                && result.granted()
+                && (requesterHasPriority || !result.preVote())
+                && context.getLink(peerId).isResponsive()) {
+            yieldToCandidate();
+            context.store().runWhenDurable(this::yieldToCandidate);
+        }
+        return !(message instanceof Ballot ballot && ballot.preVote() && isYielding());
+    }
+
+    /**
+     * Pre-vote rejections in MicroRaft do not propagate their term, which can prevent elections forever; statuses do.
+     * A leader that a restarted voter deposes this way (R13) asks for a new term at once.
+     */
+    private void adoptTerm(int term) {
+        boolean wasLeader = state.role() == RaftRole.LEADER;
+        node.toFollower(term);
+        clock.skipLeaderTimeout();
+        if (wasLeader) {
+            requestPreVotes();
+        } else {
+            yieldDeadlineMs = Math.max(yieldDeadlineMs, loop.getMonotonicMs() + intervalMs / 2);
+        }
+    }
+
+    private void followLeader(VoterId leader) {
+        if (state.role() != RaftRole.FOLLOWER) {
+            node.toFollower(state.term());
+        }
+        if (state.leader() == null) {
+            node.leader(leader);
+        }
+        node.leaderHeartbeatReceived();
+    }
+
+    private void requestPreVotes() {
+        if (state.role() == RaftRole.FOLLOWER) {
+            node.runPreVote();
+        }
+    }
+
+    private void yieldToCandidate() {
+        yieldDeadlineMs = loop.getMonotonicMs() + intervalMs;
+    }
+
+    private boolean isYielding() {
+        return loop.getMonotonicMs() < yieldDeadlineMs;
+    }
+}

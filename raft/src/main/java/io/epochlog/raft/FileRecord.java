@@ -1,0 +1,28 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.codec.WireTag;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The records of the log file and the snapshot file. */
+sealed interface FileRecord {
+    /** First record of the log file. The entries follow {@code base}. */
+    @WireTag(1)
+    record LogStart(int nodeId, List<Integer> voterIds, LogPosition base) implements FileRecord {}
+
+    /** The current term. The vote is not stored, because a voter never votes in a term from before its start. */
+    @WireTag(2)
+    record Term(int term) implements FileRecord {}
+
+    /** Replaces the entries from its index on. The entry with which a leader opens its term has no payload. */
+    @WireTag(3)
+    record Entry(LogPosition position, @Nullable ByteBuffer payload) implements FileRecord {}
+
+    /** First record of the snapshot file. */
+    @WireTag(4)
+    record SnapshotStart(LogPosition position, int sizeBytes) implements FileRecord {}
+
+    @WireTag(5)
+    record SnapshotBytes(ByteBuffer bytes) implements FileRecord {}
+}

@@ -1,0 +1,282 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.PacedTask;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter from the moment it joins the quorum: a MicroRaft node, its executor and its transport, on the state thread.
+ *
+ * <p>Only a leader's requests are sent before the local writes are durable, and the leader counts its own copy of an
+ * entry only once that is durable. This needs MicroRaft's implementation classes, so its version is pinned.
+ */
+final class JoinedVoter implements RaftNodeExecutor, Transport {
+    /** Stretches MicroRaft's retransmission timeout to 10 to 20 heartbeats: only a reconnect loses messages. */
+    private static final int RETRANSMISSION_MULTIPLIER = 10;
+
+    private final VoterContext context;
+    private final EventLoop loop;
+    private final ScaledClock clock;
+    private final MessageConverter converter;
+    private final StateMachineAdapter stateMachine;
+    private final RaftNodeImpl node;
+    private final ElectionPolicy elections;
+    private final ProposalQueue proposals = new ProposalQueue();
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final Set<Integer> joinedPeerIds = new HashSet<>();
+    private final PacedTask proposalTask;
+    private final Metrics.Counter ineligibleCounter;
+    private boolean draining;
+
+    JoinedVoter(VoterContext context, RecoveredState recovered, int fenceTerm) {
+        this.context = context;
+        loop = context.runtime().loop();
+        clock = new ScaledClock(loop, context.config().settings());
+        converter = new MessageConverter(context.config());
+        proposalTask = new PacedTask(loop, 0, () -> runTask(() -> {}));
+        ineligibleCounter = context.runtime()
+                .metrics()
+                .createCounter(
+                        "raft_ineligible_ballots_total",
+                        "Vote requests dropped because the candidate may lack committed entries");
+        stateMachine = new StateMachineAdapter(
+                context,
+                this::getState,
+                fenceTerm,
+                recovered.snapshot().position().index());
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP_ID)
+                .setRestoredState(RaftModels.createRestoredState(context.config(), recovered, fenceTerm))
+                .setConfig(createRaftConfig(
+                        context.config().settings(), recovered.entries().size()))
+                .setExecutor(this)
+                .setTransport(this)
+                .setStateMachine(stateMachine)
+                .setStore(context.store())
+                .setClock(clock)
+                .setRandom(new Random(context.runtime().random().nextLong()))
+                .build();
+        elections = new ElectionPolicy(context, node, clock, this::runTask);
+    }
+
+    private static RaftConfig createRaftConfig(RaftSettings settings, int recoveredEntryCount) {
+        // The pending limit sizes MicroRaft's fixed ring buffer, which must hold everything after a delayed snapshot.
+        int ringBufferReserve =
+                recoveredEntryCount + 8 * (settings.snapshotIntervalEntries() + ProposalQueue.MAX_UNCOMMITTED_ENTRIES);
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(settings.missedHeartbeatLimit())
+                .setLeaderElectionTimeoutMillis(1_500)
+                .setCommitCountToTakeSnapshot(settings.snapshotIntervalEntries())
+                .setMaxPendingLogEntryCount(ringBufferReserve)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+                .build();
+    }
+
+    void startNode() {
+        runTask(() -> awaitAcceptance(node.start()));
+    }
+
+    RaftState getState() {
+        return node.state();
+    }
+
+    LogPosition getLastPosition() {
+        return RaftModels.getPosition(getState().log().lastLogOrSnapshotEntry());
+    }
+
+    boolean isCaughtUp() {
+        return stateMachine.isCaughtUp();
+    }
+
+    void appendEntry(ByteBuffer entry) {
+        proposals.addEntry(stateMachine.getActiveTerm(), entry);
+        proposalTask.requestRun();
+    }
+
+    void confirmLeadership(Runnable callback) {
+        proposals.addConfirmation(stateMachine.getActiveTerm(), callback);
+        proposalTask.requestRun();
+    }
+
+    void handleTick() {
+        clock.handleTick();
+        elections.handleTick();
+    }
+
+    void handleStatus(int peerId, PeerMessage.Status status) {
+        runTask(() -> elections.handleStatus(peerId, status));
+        if (!status.joined()) {
+            joinedPeerIds.remove(peerId);
+        } else if (joinedPeerIds.add(peerId)) {
+            retransmitRequest(peerId);
+        }
+    }
+
+    void handleRefusal(int peerId) {
+        runTask(() -> elections.handleLeaderLoss(peerId));
+    }
+
+    void retransmitRequest(int peerId) {
+        runTask(() -> {
+            FollowerState follower = findFollower(peerId);
+            if (follower != null) {
+                follower.resetRequestBackoff();
+                node.sendAppendEntriesRequest(new VoterId(peerId));
+            }
+        });
+    }
+
+    void handleMessage(int peerId, PeerMessage message) {
+        if (!isEligible(message) || !elections.admitInbound(peerId, message)) {
+            return;
+        }
+        PeerMessage adjusted =
+                message instanceof PeerMessage.AppendRejected rejected ? skipMissingEntries(peerId, rejected) : message;
+        RaftMessage raftMessage = converter.toRaftMessage(new VoterId(peerId), adjusted);
+        runTask(() -> node.handle(raftMessage));
+        // After a response that acknowledges nothing new, MicroRaft would hold new entries until its next heartbeat.
+        FollowerState follower = findFollower(peerId);
+        if (message instanceof PeerMessage.AppendAccepted
+                && follower != null
+                && follower.nextIndex() <= getState().log().lastLogOrSnapshotIndex()) {
+            runTask(() -> node.sendAppendEntriesRequest(new VoterId(peerId)));
+        }
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage raftMessage) {
+        int peerId = VoterId.toNodeId(target);
+        PeerLink link = context.getLink(peerId);
+        PeerMessage message =
+                converter.toPeerMessage(raftMessage, getState().log().lastLogOrSnapshotIndex());
+        if (message instanceof PeerMessage.Append || message instanceof PeerMessage.SnapshotOffer) {
+            link.sendMessage(message);
+        } else if (message != null && isEligible(message) && elections.admitOutbound(peerId, message)) {
+            context.store().runWhenDurable(() -> link.sendMessage(message));
+        }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return context.getLink(VoterId.toNodeId(endpoint)).isResponsive();
+    }
+
+    /** Queues a task of MicroRaft, which is only ever called inside {@link #runTask}. */
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task instanceof FlushTask ? this::awaitLeaderSync : task);
+    }
+
+    @Override
+    public void submit(Runnable task) {
+        execute(task);
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        long delayMs = clock.toRealMs(unit.toMillis(delay));
+        if (task instanceof LeaderElectionTimeoutTask) {
+            elections.startElectionTimer();
+        } else {
+            loop.scheduleMs(
+                    task instanceof LeaderBackoffResetTask ? delayMs * RETRANSMISSION_MULTIPLIER : delayMs,
+                    () -> runTask(task));
+        }
+    }
+
+    /** Runs {@code task} and all that follows from it: MicroRaft's tasks, the listener's events and proposals. */
+    private void runTask(Runnable task) {
+        tasks.add(task);
+        if (draining) {
+            return;
+        }
+        draining = true;
+        do {
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+            stateMachine.deliverEvents();
+            proposals.submitNextProposal(node, stateMachine.getActiveTerm()).ifPresent(this::awaitAcceptance);
+        } while (!tasks.isEmpty());
+        draining = false;
+    }
+
+    /** Stops the process if MicroRaft refuses a request: after a skipped entry, commits would not form a prefix. */
+    private void awaitAcceptance(CompletableFuture<?> result) {
+        tasks.add(() -> {
+            if (result.isCompletedExceptionally()) {
+                throw new IllegalStateException("MicroRaft refused a request", result.exceptionNow());
+            }
+        });
+    }
+
+    /** Replaces MicroRaft's flush task, which counts the leader's entries as durable as soon as the store returns. */
+    private void awaitLeaderSync() {
+        LeaderState leaderState = getState().leaderState();
+        if (leaderState == null) {
+            return;
+        }
+        leaderState.flushTaskSubmitted(false);
+        long lastIndex = getState().log().lastLogOrSnapshotIndex();
+        context.store()
+                .runWhenDurable(() -> runTask(() -> {
+                    if (leaderState.equals(getState().leaderState())) {
+                        leaderState.flushedLogIndex(lastIndex);
+                        node.tryAdvanceCommitIndex();
+                    }
+                }));
+    }
+
+    private boolean isEligible(PeerMessage message) {
+        if (message instanceof PeerMessage.Ballot ballot
+                && !context.guard().isCandidateEligible(ballot.lastPosition())) {
+            ineligibleCounter.increment();
+            return false;
+        }
+        return true;
+    }
+
+    /** MicroRaft steps back one index per rejection. This makes its next step land on the end of the follower's log. */
+    private PeerMessage skipMissingEntries(int peerId, PeerMessage.AppendRejected rejected) {
+        FollowerState follower = findFollower(peerId);
+        long skippedIndex = rejected.lastIndex() + 2;
+        if (follower == null
+                || rejected.term() != getState().term()
+                || rejected.rejectedIndex() != follower.nextIndex()
+                || skippedIndex >= follower.nextIndex()
+                || rejected.lastIndex() < follower.matchIndex()) {
+            return rejected;
+        }
+        follower.nextIndex(skippedIndex);
+        return new PeerMessage.AppendRejected(
+                rejected.term(), skippedIndex, rejected.lastIndex(), rejected.sequences());
+    }
+
+    private @Nullable FollowerState findFollower(int peerId) {
+        LeaderState leaderState = getState().leaderState();
+        return leaderState == null ? null : leaderState.getFollowerState(new VoterId(peerId));
+    }
+}

@@ -1,0 +1,152 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The term and the entries after the durable snapshot, on disk and in memory. Owned by the log thread.
+ *
+ * <p>Invariant: {@code entries} are contiguous and follow {@code base}.
+ */
+final class LogFile {
+    static final String PATH = "raft/log";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogFile.class);
+    private static final String DIRECTORY = "raft";
+
+    private final Disk disk;
+    private final QuorumConfig config;
+    private final List<FileRecord.Entry> entries = new ArrayList<>();
+    private LogPosition base = LogPosition.EMPTY;
+    private int term;
+    private @Nullable RecordFile file;
+
+    LogFile(Disk disk, QuorumConfig config) {
+        this.disk = disk;
+        this.config = config;
+    }
+
+    /**
+     * Reads the snapshot and the log, and keeps what is valid. The log is then written anew, because after a failed sync
+     * the page cache can hold records that no later sync makes durable.
+     */
+    RecoveredState recoverState() throws IOException {
+        disk.createDirectories(DIRECTORY);
+        disk.syncDirectory("");
+        disk.syncDirectory(DIRECTORY);
+        boolean logExists = disk.exists(PATH);
+        boolean logIntact =
+                logExists ? RecordFile.readRecords(disk, PATH, this::applyRecord) : !disk.exists(SnapshotFile.PATH);
+        Optional<Snapshot> storedSnapshot = SnapshotFile.readSnapshot(disk);
+        Snapshot snapshot = storedSnapshot.orElse(Snapshot.EMPTY);
+        boolean damaged =
+                !logIntact || storedSnapshot.isEmpty() || snapshot.position().index() < base.index();
+        if (damaged) {
+            preserveDamagedFiles(storedSnapshot.isEmpty());
+        }
+        moveBase(snapshot.position());
+        term = Math.max(term, snapshot.position().term());
+        rewriteFile();
+        return new RecoveredState(term, snapshot, List.copyOf(entries), damaged);
+    }
+
+    void appendRecord(FileRecord record) throws IOException {
+        applyRecord(record);
+        Objects.requireNonNull(file).appendRecord(record);
+    }
+
+    /** Removes the entries that the durable snapshot at {@code snapshotPosition} covers or contradicts. */
+    void compactLog(LogPosition snapshotPosition) throws IOException {
+        if (snapshotPosition.index() > base.index()) {
+            moveBase(snapshotPosition);
+            rewriteFile();
+        }
+    }
+
+    void sync() throws IOException {
+        Objects.requireNonNull(file).sync();
+    }
+
+    private void applyRecord(FileRecord record) {
+        switch (record) {
+            case FileRecord.LogStart start -> {
+                checkIdentity(start);
+                base = start.base();
+            }
+            case FileRecord.Term current -> term = current.term();
+            case FileRecord.Entry entry -> {
+                long keptCount = entry.position().index() - base.index() - 1;
+                Invariants.checkState(
+                        keptCount >= 0 && keptCount <= entries.size(),
+                        "entry=%s does not follow base=%s and entryCount=%d",
+                        entry.position(),
+                        base,
+                        entries.size());
+                entries.subList((int) keptCount, entries.size()).clear();
+                entries.add(entry);
+            }
+            default -> throw new MalformedDataException("unexpected " + record + " in " + PATH);
+        }
+    }
+
+    private void checkIdentity(FileRecord.LogStart start) {
+        Invariants.checkState(
+                start.nodeId() == config.localId() && start.voterIds().equals(config.getVoterIds()),
+                "the data directory belongs to nodeId=%d with voterIds=%s, but the configuration has nodeId=%d with voterIds=%s",
+                start.nodeId(),
+                start.voterIds(),
+                config.localId(),
+                config.getVoterIds());
+    }
+
+    private void moveBase(LogPosition newBase) {
+        long coveredCount = newBase.index() - base.index();
+        boolean containsNewBase = coveredCount > 0
+                && coveredCount <= entries.size()
+                && entries.get((int) coveredCount - 1).position().equals(newBase);
+        if (containsNewBase) {
+            entries.subList(0, (int) coveredCount).clear();
+        } else if (!newBase.equals(base)) {
+            entries.clear();
+        }
+        base = newBase;
+    }
+
+    private void rewriteFile() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+        List<FileRecord> records = new ArrayList<>();
+        records.add(new FileRecord.LogStart(config.localId(), config.getVoterIds(), base));
+        records.add(new FileRecord.Term(term));
+        records.addAll(entries);
+        file = RecordFile.replaceFile(disk, PATH, records);
+    }
+
+    private void preserveDamagedFiles(boolean snapshotDamaged) throws IOException {
+        String damagedPath = snapshotDamaged ? SnapshotFile.PATH : PATH + " or " + SnapshotFile.PATH;
+        if (config.getPeerIds().isEmpty()) {
+            throw new IOException(damagedPath + " is damaged or missing, and no other controller holds a copy;"
+                    + " restore the data directory from a backup");
+        }
+        LOGGER.warn(
+                "{} is damaged or missing; keeping a copy with the suffix .damaged and recovering from voterIds={}",
+                damagedPath,
+                config.getPeerIds());
+        if (disk.exists(PATH)) {
+            disk.replaceFile(PATH + ".damaged", disk.readFile(PATH));
+        }
+        if (snapshotDamaged) {
+            disk.rename(SnapshotFile.PATH, SnapshotFile.PATH + ".damaged");
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The two connections to one other voter, confined to the state thread. Messages may be lost but keep their order.
+ *
+ * <p>A voter receives on the connection that it opened and sends on the one that it accepted. It opens one connection
+ * at a time, so after the first message from a new process of the peer, no delayed message from an earlier process can
+ * arrive. R13 depends on this.
+ */
+final class PeerLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
+    private static final int WINDOW_BYTES = 8 * 1024 * 1024;
+    private static final int CONGESTION_BYTES = 512 * 1024;
+    private static final int CONNECTION_TIMEOUT_INTERVALS = 10;
+    private static final int MAX_TIMEOUT_MULTIPLIER = 8;
+
+    private final NodeRuntime runtime;
+    private final QuorumConfig config;
+    private final int peerId;
+    private final long localIncarnation;
+    private final Listener listener;
+    private final Set<Long> retiredIncarnations = new HashSet<>();
+    private @Nullable PeerConnection inbound;
+    private @Nullable PeerConnection outbound;
+    private Endpoint endpoint;
+    private Endpoint advertisedEndpoint;
+    private String inboundState = "connecting";
+    private boolean established;
+    private long peerIncarnation;
+    private long sentBytes;
+    private long acknowledgedBytes;
+    private long receivedBytes;
+    private long lastStatusSentBytes;
+    private int silentIntervalCount;
+    private int timeoutMultiplier = 1;
+    private int unacknowledgedIntervalCount;
+
+    PeerLink(NodeRuntime runtime, QuorumConfig config, int peerId, long localIncarnation, Listener listener) {
+        this.runtime = runtime;
+        this.config = config;
+        this.peerId = peerId;
+        this.localIncarnation = localIncarnation;
+        this.listener = listener;
+        endpoint = config.getEndpoint(peerId);
+        advertisedEndpoint = endpoint;
+    }
+
+    /** Sends the heartbeat and replaces a closed or silent connection. Called once per heartbeat interval. */
+    void handleTick() {
+        unacknowledgedIntervalCount++;
+        if (inbound == null) {
+            reconnect();
+        } else if (++silentIntervalCount > CONNECTION_TIMEOUT_INTERVALS * timeoutMultiplier) {
+            timeoutMultiplier = Math.min(2 * timeoutMultiplier, MAX_TIMEOUT_MULTIPLIER);
+            inboundState = "no response";
+            reconnect();
+        }
+        sendStatus();
+    }
+
+    /** Sends {@code message}, unless the window is full. Raft retransmits what is dropped. */
+    void sendMessage(PeerMessage message) {
+        if (outbound != null && sentBytes - acknowledgedBytes < WINDOW_BYTES) {
+            writeMessage(outbound, message);
+        }
+    }
+
+    /** Sends the status. Behind a large message it would be late, so it then takes the other connection. */
+    void sendStatus() {
+        if (sentBytes - acknowledgedBytes < CONGESTION_BYTES) {
+            sendMessage(listener.createStatus());
+        } else if (inbound != null) {
+            writeMessage(inbound, listener.createStatus());
+        }
+    }
+
+    /** Returns whether messages have recently passed in both directions. */
+    boolean isResponsive() {
+        return established && unacknowledgedIntervalCount <= config.settings().missedHeartbeatLimit();
+    }
+
+    String describeState() {
+        return "voterId=" + peerId + " at " + endpoint + " (" + inboundState + ")";
+    }
+
+    PeerListener acceptConnection(PeerConnection connection) {
+        return new PeerListener() {
+            @Override
+            public void handleMessage(ByteBuffer bytes) {
+                Envelope envelope = Envelope.decodeCopy(bytes);
+                if (envelope.message() instanceof PeerMessage.Hello hello) {
+                    handleHello(connection, envelope.senderIncarnation(), hello);
+                } else if (envelope.message() instanceof PeerMessage.Status
+                        && envelope.senderIncarnation() == peerIncarnation) {
+                    // The peer is sending a large message on the inbound connection.
+                    timeoutMultiplier = MAX_TIMEOUT_MULTIPLIER;
+                    deliverMessage(envelope);
+                }
+            }
+
+            @Override
+            public void handleClose(CloseReason reason) {
+                if (connection.equals(outbound)) {
+                    outbound = null;
+                }
+            }
+        };
+    }
+
+    private void handleHello(PeerConnection connection, long incarnation, PeerMessage.Hello hello) {
+        checkIncarnation(incarnation);
+        if (!hello.voterIds().equals(config.getVoterIds())) {
+            throw new MalformedDataException(
+                    "voterId=" + peerId + " has voterIds=" + hello.voterIds() + ", expected " + config.getVoterIds());
+        }
+        if (outbound != null) {
+            outbound.close();
+        }
+        outbound = connection;
+        acknowledgedBytes = sentBytes;
+        boolean endpointChanged = !hello.endpoint().equals(advertisedEndpoint);
+        if (endpointChanged) {
+            advertisedEndpoint = hello.endpoint();
+            LOGGER.info(
+                    "voterId={} listens at {}, configured as {}",
+                    peerId,
+                    advertisedEndpoint,
+                    config.getEndpoint(peerId));
+        }
+        if (inbound == null || (established ? incarnation != peerIncarnation : endpointChanged)) {
+            reconnect();
+        }
+        sendStatus();
+        listener.handleReconnect(peerId);
+    }
+
+    /** After a failed attempt, alternates between the configured endpoint and the one that the peer advertises. */
+    private void reconnect() {
+        if (inbound != null) {
+            inbound.close();
+        }
+        if (!established) {
+            endpoint = endpoint.equals(advertisedEndpoint) ? config.getEndpoint(peerId) : advertisedEndpoint;
+        }
+        established = false;
+        silentIntervalCount = 0;
+        inbound = runtime.network().connect(peerId, endpoint, PeerService.RAFT, new InboundListener());
+        writeMessage(inbound, new PeerMessage.Hello(config.getVoterIds(), config.getEndpoint(config.localId())));
+    }
+
+    private void writeMessage(PeerConnection connection, PeerMessage message) {
+        ByteBuffer bytes =
+                new Envelope(localIncarnation, peerIncarnation, sentBytes, receivedBytes, message).encodeEnvelope();
+        sentBytes += bytes.remaining();
+        connection.send(bytes);
+    }
+
+    private void checkIncarnation(long incarnation) {
+        if (retiredIncarnations.contains(incarnation)) {
+            throw new MalformedDataException("a newer process has replaced this process of voterId=" + peerId);
+        }
+    }
+
+    private void deliverMessage(Envelope envelope) {
+        if (envelope.recipientIncarnation() != localIncarnation) {
+            return;
+        }
+        if (envelope.receivedBytes() > acknowledgedBytes) {
+            acknowledgedBytes = envelope.receivedBytes();
+            unacknowledgedIntervalCount = 0;
+        }
+        if (!(envelope.message() instanceof PeerMessage.Status status)) {
+            listener.handleMessage(peerId, envelope.message());
+        } else if (envelope.sentBytes() >= lastStatusSentBytes) {
+            lastStatusSentBytes = envelope.sentBytes();
+            listener.handleStatus(peerId, status);
+        }
+    }
+
+    private final class InboundListener implements PeerListener {
+        @Override
+        public void handleMessage(ByteBuffer bytes) {
+            int sizeBytes = bytes.remaining();
+            Envelope envelope = Envelope.decodeCopy(bytes);
+            boolean newIncarnation = envelope.senderIncarnation() != peerIncarnation;
+            if (newIncarnation) {
+                checkIncarnation(envelope.senderIncarnation());
+                retiredIncarnations.add(peerIncarnation);
+                peerIncarnation = envelope.senderIncarnation();
+                lastStatusSentBytes = 0;
+            }
+            established = true;
+            inboundState = "connected, but it has not connected back";
+            silentIntervalCount = 0;
+            timeoutMultiplier = 1;
+            receivedBytes = envelope.sentBytes() + sizeBytes;
+            if (newIncarnation) {
+                sendStatus();
+            }
+            deliverMessage(envelope);
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            inbound = null;
+            inboundState = reason == CloseReason.REFUSED ? "connection refused" : "connection closed";
+            if (established) {
+                reconnect();
+            } else if (reason == CloseReason.REFUSED) {
+                listener.handleRefusal(peerId);
+            }
+        }
+    }
+
+    /** The local voter. */
+    interface Listener {
+        PeerMessage.Status createStatus();
+
+        /** Handles a status that the peer created after it stopped accepting messages from earlier local processes. */
+        void handleStatus(int peerId, PeerMessage.Status status);
+
+        void handleMessage(int peerId, PeerMessage message);
+
+        /** Messages to the peer may have been lost. */
+        void handleReconnect(int peerId);
+
+        /** No process listens at the peer's endpoint. */
+        void handleRefusal(int peerId);
+    }
+}

@@ -1,0 +1,71 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.runtime.network.Endpoint;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between voters. The sequence numbers are MicroRaft's, which a response copies from its request. */
+sealed interface PeerMessage {
+    /** Opens a connection. {@code endpoint} is where the sender listens. */
+    @WireTag(1)
+    record Hello(List<Integer> voterIds, Endpoint endpoint) implements PeerMessage {}
+
+    /** The heartbeat, and the report that a starting voter waits for. {@code leaderId} is -1 if unknown. */
+    @WireTag(2)
+    record Status(boolean joined, int term, LogPosition lastPosition, int leaderId) implements PeerMessage {}
+
+    @WireTag(3)
+    record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}
+
+    @WireTag(4)
+    record BallotResult(boolean preVote, int term, boolean granted) implements PeerMessage {}
+
+    @WireTag(5)
+    record Append(int term, LogPosition previous, long commitIndex, List<FileRecord.Entry> entries, Sequences sequences)
+            implements PeerMessage {
+        public Append {
+            LogPosition preceding = previous;
+            for (FileRecord.Entry entry : entries) {
+                LogPosition position = entry.position();
+                if (position.index() != preceding.index() + 1
+                        || position.isBehind(preceding)
+                        || position.term() > term) {
+                    throw new IllegalArgumentException(position + " cannot follow " + preceding + " in term=" + term);
+                }
+                preceding = position;
+            }
+        }
+    }
+
+    @WireTag(6)
+    record AppendAccepted(int term, long lastIndex, Sequences sequences) implements PeerMessage {}
+
+    /** {@code lastIndex} lets the leader skip the indexes that the follower lacks. */
+    @WireTag(7)
+    record AppendRejected(int term, long rejectedIndex, long lastIndex, Sequences sequences) implements PeerMessage {}
+
+    /** Announces a snapshot, or carries one chunk of it. */
+    @WireTag(8)
+    record SnapshotOffer(
+            int term,
+            LogPosition position,
+            int chunkIndex,
+            @Nullable ByteBuffer chunk,
+            Sequences sequences) implements PeerMessage {
+        public SnapshotOffer {
+            Objects.checkIndex(chunkIndex, SnapshotSlice.SLICE_COUNT);
+        }
+    }
+
+    @WireTag(9)
+    record ChunkRequest(int term, long snapshotIndex, int chunkIndex, Sequences sequences) implements PeerMessage {
+        public ChunkRequest {
+            Objects.checkIndex(chunkIndex, SnapshotSlice.SLICE_COUNT);
+        }
+    }
+
+    record Sequences(long query, long flowControl) {}
+}

@@ -1,0 +1,36 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.network.Endpoint;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** The validated membership of the quorum, as one voter sees it. */
+record QuorumConfig(int localId, SortedMap<Integer, Endpoint> endpoints, RaftSettings settings) {
+    QuorumConfig {
+        if (endpoints.size() != 1 && endpoints.size() != 3) {
+            throw new IllegalArgumentException("a quorum has 1 or 3 controllers, but voterIds=" + endpoints.keySet());
+        }
+        if (!endpoints.containsKey(localId)) {
+            throw new IllegalArgumentException("nodeId=" + localId + " is not in voterIds=" + endpoints.keySet());
+        }
+        Set<Integer> lostIds = settings.lostVoterIds();
+        if (!endpoints.keySet().containsAll(lostIds) || lostIds.size() > endpoints.size() / 2) {
+            throw new IllegalArgumentException(
+                    "lostVoterIds=" + lostIds + " is not a minority of voterIds=" + endpoints.keySet());
+        }
+    }
+
+    List<Integer> getVoterIds() {
+        return List.copyOf(endpoints.keySet());
+    }
+
+    List<Integer> getPeerIds() {
+        return endpoints.keySet().stream().filter(id -> id != localId).toList();
+    }
+
+    Endpoint getEndpoint(int voterId) {
+        return Objects.requireNonNull(endpoints.get(voterId));
+    }
+}

@@ -1,0 +1,56 @@
+package io.epochlog.raft;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One chunk of a snapshot, confined to the state thread. MicroRaft needs the chunks before another thread has serialized
+ * the state, so their number is fixed and their bytes arrive later.
+ */
+final class SnapshotSlice {
+    /** Keeps a slice of the largest possible buffer within one message. */
+    static final int SLICE_COUNT = 64;
+
+    private @Nullable ByteBuffer bytes;
+
+    SnapshotSlice(@Nullable ByteBuffer bytes) {
+        this.bytes = bytes;
+    }
+
+    static List<SnapshotSlice> createEmptySlices() {
+        return IntStream.range(0, SLICE_COUNT)
+                .mapToObj(_ -> new SnapshotSlice(null))
+                .toList();
+    }
+
+    /** Makes {@code slices} views of equal parts of {@code content}. */
+    static void fillSlices(List<SnapshotSlice> slices, ByteBuffer content) {
+        long size = content.remaining();
+        for (int index = 0; index < SLICE_COUNT; index++) {
+            int start = (int) (size * index / SLICE_COUNT);
+            int end = (int) (size * (index + 1) / SLICE_COUNT);
+            slices.get(index).bytes = content.slice(content.position() + start, end - start);
+        }
+    }
+
+    /** Concatenates filled {@code slices}, and makes them views of the result to release their own memory. */
+    static ByteBuffer joinSlices(List<SnapshotSlice> slices) {
+        List<ByteBuffer> parts = slices.stream()
+                .map(slice -> Objects.requireNonNull(slice.bytes))
+                .toList();
+        ByteBuffer content = ByteBuffer.allocate(
+                parts.stream().mapToInt(ByteBuffer::remaining).sum());
+        parts.forEach(part -> content.put(part.duplicate()));
+        fillSlices(slices, content.flip());
+        return content;
+    }
+
+    /** Returns null while the snapshot is being serialized. */
+    @Nullable
+    ByteBuffer getBytes() {
+        return bytes;
+    }
+}

@@ -1,0 +1,141 @@
+package io.epochlog.raft;
+
+import io.epochlog.runtime.Metrics;
+import io.microraft.RaftRole;
+import io.microraft.impl.state.RaftState;
+import io.microraft.statemachine.StateMachine;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects MicroRaft to the {@link MetadataLog.Listener}, on the state thread. MicroRaft swallows exceptions from its
+ * state machine, so its calls only queue events, which {@link #deliverEvents} runs in order outside of it.
+ */
+final class StateMachineAdapter implements StateMachine {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineAdapter.class);
+    private static final int INACTIVE = -1;
+
+    private final MetadataLog.Listener listener;
+    private final AsyncStore store;
+    private final Supplier<RaftState> stateSource;
+    private final int fenceTerm;
+    private final long storedSnapshotIndex;
+    private final Metrics.Counter activationCounter;
+    private final Metrics.Counter installCounter;
+    private final ArrayDeque<Runnable> events = new ArrayDeque<>();
+    private int queuedActiveTerm = INACTIVE;
+    private int activeTerm = INACTIVE;
+    private boolean caughtUp;
+
+    StateMachineAdapter(
+            VoterContext context, Supplier<RaftState> stateSource, int fenceTerm, long storedSnapshotIndex) {
+        this.listener = context.listener();
+        this.store = context.store();
+        this.stateSource = stateSource;
+        this.fenceTerm = fenceTerm;
+        this.storedSnapshotIndex = storedSnapshotIndex;
+        Metrics metrics = context.runtime().metrics();
+        activationCounter = metrics.createCounter("raft_activations_total", "Times this controller became active");
+        installCounter = metrics.createCounter("raft_snapshot_installs_total", "Snapshots received from a leader");
+    }
+
+    void deliverEvents() {
+        detectDeactivation();
+        while (!events.isEmpty()) {
+            events.remove().run();
+        }
+    }
+
+    /** Returns the term of the activation that the listener knows of, or -1. */
+    int getActiveTerm() {
+        return activeTerm;
+    }
+
+    boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    /** Handles a committed entry, or a linearizable query, whose operation is its callback. */
+    @Override
+    public Object runOperation(long commitIndex, Object operation) {
+        detectDeactivation();
+        if (operation instanceof Runnable queryCallback) {
+            events.add(queryCallback);
+            return operation;
+        }
+        RaftState state = stateSource.get();
+        int entryTerm = state.log().getLogEntry(commitIndex).getTerm();
+        if (operation instanceof ByteBuffer payload) {
+            events.add(() -> listener.applyEntry(commitIndex, payload.slice()));
+        } else if (state.role() == RaftRole.LEADER && entryTerm == state.term()) {
+            queuedActiveTerm = entryTerm;
+            events.add(() -> activateListener(entryTerm));
+        }
+        detectCatchUp(entryTerm);
+        return operation;
+    }
+
+    @Override
+    public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+        LogPosition position = RaftModels.getPosition(stateSource.get().log().getLogEntry(commitIndex));
+        List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices();
+        slices.forEach(chunkConsumer);
+        events.add(() -> {
+            Supplier<ByteBuffer> serializer = listener.captureSnapshot();
+            store.persistLocalSnapshot(
+                    () -> new Snapshot(position, serializer.get()),
+                    snapshot -> SnapshotSlice.fillSlices(slices, snapshot.bytes()));
+        });
+    }
+
+    @Override
+    public void installSnapshot(long commitIndex, List<Object> chunks) {
+        detectDeactivation();
+        LogPosition position = RaftModels.getPosition(stateSource.get().log().snapshotEntry());
+        ByteBuffer bytes = SnapshotSlice.joinSlices(
+                chunks.stream().map(SnapshotSlice.class::cast).toList());
+        if (commitIndex > storedSnapshotIndex) {
+            installCounter.increment();
+            store.persistReceivedSnapshot(new Snapshot(position, bytes));
+        }
+        events.add(() -> listener.restoreSnapshot(commitIndex, bytes.slice()));
+        detectCatchUp(position.term());
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+        return RaftModels.NEW_TERM_OPERATION;
+    }
+
+    /** R13: an entry of the fence term or later follows everything that was committed before this process started. */
+    private void detectCatchUp(int appliedTerm) {
+        if (!caughtUp && appliedTerm >= fenceTerm) {
+            events.add(() -> store.runWhenDurable(() -> caughtUp = true));
+        }
+    }
+
+    private void activateListener(int term) {
+        LOGGER.info("Leading the controller quorum in term={}", term);
+        activeTerm = term;
+        caughtUp = true;
+        activationCounter.increment();
+        listener.handleActivation();
+    }
+
+    private void detectDeactivation() {
+        RaftState state = stateSource.get();
+        if (queuedActiveTerm != INACTIVE && (state.role() != RaftRole.LEADER || state.term() != queuedActiveTerm)) {
+            queuedActiveTerm = INACTIVE;
+            events.add(() -> {
+                LOGGER.info("No longer leading the controller quorum in term={}", activeTerm);
+                activeTerm = INACTIVE;
+                listener.handleDeactivation();
+            });
+        }
+    }
+}

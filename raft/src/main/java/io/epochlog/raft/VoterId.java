@@ -1,0 +1,17 @@
+package io.epochlog.raft;
+
+import io.microraft.RaftEndpoint;
+import org.jspecify.annotations.Nullable;
+
+/** A voter's node ID as MicroRaft's endpoint. */
+record VoterId(int nodeId) implements RaftEndpoint {
+    /** Returns the node ID of {@code endpoint}, or -1 for null. */
+    static int toNodeId(@Nullable RaftEndpoint endpoint) {
+        return endpoint instanceof VoterId voter ? voter.nodeId : -1;
+    }
+
+    @Override
+    public Object getId() {
+        return nodeId;
+    }
+}

@@ -1,0 +1,107 @@
+package io.epochlog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.testkit.Simulation;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Availability with the default timeouts, in virtual time. */
+class FailoverTest {
+    private static final int SEED_COUNT = Integer.getInteger("raft.seedCount", 100);
+
+    @Test
+    void replacesKilledLeaderWithoutTimeout() {
+        assertThat(measureMaxOutageMs(
+                        "kill", (quorum, leaderId) -> quorum.getNode(leaderId).kill()))
+                .isLessThan(100);
+    }
+
+    @Test
+    void replacesSilentLeader() {
+        assertThat(measureMaxOutageMs(
+                        "power loss",
+                        (quorum, leaderId) -> quorum.getNode(leaderId).losePower()))
+                .isLessThan(600);
+    }
+
+    @Test
+    void resumesSoonAfterFollowerRestart() {
+        long outageMs = measureMaxOutageMs("follower restart", (quorum, leaderId) -> {
+            TestVoter leader = quorum.getVoter(leaderId);
+            quorum.getNode(quorum.getOtherIds(leaderId).getFirst()).kill();
+            quorum.getSimulation().runForMs(500);
+            quorum.startStoppedVoters();
+            quorum.getSimulation().runUntil(() -> !leader.isActive(), 500);
+        });
+        assertThat(outageMs).isLessThan(100);
+    }
+
+    @Test
+    void keepsLeaderWhileAllDisksStall() {
+        TestQuorum quorum = TestQuorum.startThreeVoters(1);
+        int activationCount = quorum.getHistory().getActivationCount();
+        List.of(1, 2, 3).forEach(id -> quorum.getNode(id).stallLoops("raft", 5_000));
+        long startMs = quorum.getSimulation().getNowMs();
+        quorum.commitEntries(1, 0);
+        assertThat(quorum.getSimulation().getNowMs() - startMs).isBetween(5_000L, 5_100L);
+        assertThat(quorum.getHistory().getActivationCount()).isEqualTo(activationCount);
+    }
+
+    @Test
+    void commitsThroughFollowersWhileLeaderDiskStalls() {
+        TestQuorum quorum = TestQuorum.startThreeVoters(1);
+        quorum.getNode(quorum.awaitLeaderId()).stallLoops("raft", 60_000);
+        long startMs = quorum.getSimulation().getNowMs();
+        quorum.commitEntries(10, 0);
+        assertThat(quorum.getSimulation().getNowMs() - startMs).isLessThan(100);
+    }
+
+    @Test
+    void keepsLeaderWhenWholeMachinePauses() {
+        for (int seed = 0; seed < 20; seed++) {
+            TestQuorum quorum = TestQuorum.startThreeVoters(seed);
+            int activationCount = quorum.getHistory().getActivationCount();
+            quorum.getSimulation().runForMs(500 + 5L * seed);
+            List.of(1, 2, 3).forEach(id -> quorum.getNode(id).stallLoops("", 2_000));
+            quorum.getSimulation().runForMs(4_000);
+            quorum.commitEntries(1, 0);
+            assertThat(quorum.getHistory().getActivationCount()).isEqualTo(activationCount);
+        }
+    }
+
+    @Test
+    void electsLeaderWhenSyncsTakeUpToTwoSeconds() {
+        for (int seed = 0; seed < 20; seed++) {
+            TestQuorum quorum = TestQuorum.startThreeVoters(seed);
+            List.of(1, 2, 3).forEach(id -> quorum.getNode(id).setMaxThreadDelayNanos(2_000_000_000));
+            quorum.getNode(quorum.awaitLeaderId()).kill();
+            quorum.awaitLeaderId();
+            int activationCount = quorum.getHistory().getActivationCount();
+            quorum.commitEntries(5, 0);
+            assertThat(quorum.getHistory().getActivationCount()).isEqualTo(activationCount);
+        }
+    }
+
+    /** Returns the longest time from {@code fault} to the next activation. */
+    private static long measureMaxOutageMs(String name, ObjIntConsumer<TestQuorum> fault) {
+        long[] outagesMs = LongStream.range(0, SEED_COUNT)
+                .map(seed -> {
+                    TestQuorum quorum = TestQuorum.startThreeVoters(seed);
+                    Simulation simulation = quorum.getSimulation();
+                    simulation.runForMs(simulation.getRandom().nextLong(500, 1_000));
+                    fault.accept(quorum, quorum.awaitLeaderId());
+                    long startMs = simulation.getNowMs();
+                    quorum.awaitLeaderId();
+                    return simulation.getNowMs() - startMs;
+                })
+                .sorted()
+                .toArray();
+        System.out.printf(
+                "%s: medianMs=%d p99Ms=%d maxMs=%d%n",
+                name, outagesMs[SEED_COUNT / 2], outagesMs[SEED_COUNT * 99 / 100], outagesMs[SEED_COUNT - 1]);
+        return outagesMs[SEED_COUNT - 1];
+    }
+}
