@@ -4,24 +4,64 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.NodeRuntime;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.MessageUtil;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestContext;
 
-/** The group coordinator of one broker. Confined to the state thread. */
+/**
+ * The group coordinator of one broker. Confined to the state thread, which owns the offsets log; the groups themselves live
+ * on the {@link GroupThread}. Create it before the broker applies its first metadata.
+ */
 public final class GroupCoordinator implements GroupService {
+    private final CoordinatorFinder finder;
+    private final ClassicGroupApi classicGroups;
+    private final ConsumerGroupApi consumerGroups;
+    private final OffsetCommitApi offsetCommits;
+    private final OffsetFetchApi offsetFetches;
+    private final GroupAdminApi admin;
+
     public GroupCoordinator(
-            NodeRuntime runtime, GroupSettings settings, ControllerChannel controller, LocalReplicas replicas) {}
+            NodeRuntime runtime, GroupSettings settings, ControllerChannel controller, LocalReplicas replicas) {
+        ShardRouter router = new ShardRouter(runtime, settings, controller);
+        finder = new CoordinatorFinder(runtime, settings, controller);
+        classicGroups = new ClassicGroupApi(settings, router);
+        consumerGroups = new ConsumerGroupApi(runtime.random(), router);
+        offsetCommits = new OffsetCommitApi(router);
+        offsetFetches = new OffsetFetchApi(controller, router);
+        admin = new GroupAdminApi(router);
+        controller.addMetadataListener(router::handleMetadata);
+        replicas.addLeadershipListener(router::handleLeadership);
+    }
 
     @Override
     public void handleRequest(RequestContext context, ApiMessage request, Consumer<ApiMessage> callback) {
-        short version = context.apiVersion();
-        callback.accept(AbstractRequest.parseRequest(
-                        context.header.apiKey(), version, MessageUtil.toByteBufferAccessor(request, version))
-                .request
-                .getErrorResponse(Errors.COORDINATOR_NOT_AVAILABLE.exception())
-                .data());
+        switch (request) {
+            case ConsumerGroupHeartbeatRequestData data -> consumerGroups.handleHeartbeat(context, data, callback);
+            case HeartbeatRequestData data -> classicGroups.handleHeartbeat(context, data, callback);
+            case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, callback);
+            case OffsetFetchRequestData data -> offsetFetches.fetchOffsets(context.apiVersion(), data, callback);
+            case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, callback);
+            case FindCoordinatorRequestData data -> finder.findCoordinators(context.apiVersion(), data, callback);
+            case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, callback);
+            case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
+            case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);
+            case ListGroupsRequestData data -> admin.listGroups(data, callback);
+            case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);
+            case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(data, callback);
+            case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, callback);
+            default -> throw new IllegalArgumentException("apiKey=" + request.apiKey() + " is not a group API");
+        }
     }
 }

@@ -1,0 +1,90 @@
+package io.epochlog.groups;
+
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.RequestContext;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and serves ConsumerGroupHeartbeat, the KIP-848 protocol. Called on the state thread. */
+final class ConsumerGroupApi {
+    private final RandomGenerator random;
+    private final ShardRouter router;
+
+    ConsumerGroupApi(RandomGenerator random, ShardRouter router) {
+        this.random = random;
+        this.router = router;
+    }
+
+    void handleHeartbeat(
+            RequestContext context, ConsumerGroupHeartbeatRequestData request, Consumer<ApiMessage> callback) {
+        if (context.apiVersion() == 0
+                && request.memberEpoch() == 0
+                && request.memberId().isEmpty()) {
+            request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
+        }
+        PendingRequest<ConsumerGroupHeartbeatResponseData> pending = new PendingRequest<>(
+                (shard, reply) -> reply.complete(
+                        shard.applyResult(shard.getStateMachine().consumerGroupHeartbeat(context, request))
+                                .setHeartbeatIntervalMs(shard.getHeartbeatIntervalMs(request.groupId()))),
+                error -> new ConsumerGroupHeartbeatResponseData()
+                        .setErrorCode(error.error().code())
+                        .setErrorMessage(limitLength(error.message())),
+                callback::accept);
+        String violation = findViolation(request);
+        if (violation != null) {
+            pending.fail(new ApiError(Errors.INVALID_REQUEST, violation));
+        } else if (request.serverAssignor() != null
+                && !KafkaShardFactory.ASSIGNOR_NAMES.contains(request.serverAssignor())) {
+            pending.fail(new ApiError(
+                    Errors.UNSUPPORTED_ASSIGNOR,
+                    "group.remote.assignor must be one of " + KafkaShardFactory.ASSIGNOR_NAMES + ", not "
+                            + request.serverAssignor()));
+        } else {
+            router.submitRequest(request.groupId(), pending);
+        }
+    }
+
+    /** Error messages quote request fields, and must still fit a protocol string. */
+    static @Nullable String limitLength(@Nullable String message) {
+        return message == null ? null : message.substring(0, Math.min(message.length(), 1_000));
+    }
+
+    private static @Nullable String findViolation(ConsumerGroupHeartbeatRequestData request) {
+        int memberEpoch = request.memberEpoch();
+        if (request.groupId().isBlank() || request.memberId().isBlank()) {
+            return "GroupId and MemberId must not be blank";
+        }
+        if ((request.instanceId() != null && request.instanceId().isBlank())
+                || (request.rackId() != null && request.rackId().isBlank())) {
+            return "InstanceId and RackId must be null or not blank";
+        }
+        if (memberEpoch < ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH) {
+            return "MemberEpoch=" + memberEpoch + " is below -2";
+        }
+        if (memberEpoch == ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH
+                && request.instanceId() == null) {
+            return "MemberEpoch=-2 requires an InstanceId";
+        }
+        return memberEpoch == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH ? findJoinViolation(request) : null;
+    }
+
+    private static @Nullable String findJoinViolation(ConsumerGroupHeartbeatRequestData request) {
+        if (request.rebalanceTimeoutMs() < 0) {
+            return "MemberEpoch=0 requires a RebalanceTimeoutMs";
+        }
+        if (request.topicPartitions() == null || !request.topicPartitions().isEmpty()) {
+            return "MemberEpoch=0 requires an empty list of TopicPartitions";
+        }
+        if (request.subscribedTopicNames() == null && request.subscribedTopicRegex() == null) {
+            return "MemberEpoch=0 requires SubscribedTopicNames or SubscribedTopicRegex";
+        }
+        return null;
+    }
+}

@@ -1,0 +1,137 @@
+package io.epochlog.groups;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves FindCoordinator, and creates the offsets topic on first use. Confined to the state thread. */
+final class CoordinatorFinder {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorFinder.class);
+    private static final int CREATION_TIMEOUT_MS = 1_500;
+
+    private final NodeRuntime runtime;
+    private final GroupSettings settings;
+    private final ControllerChannel controller;
+    private List<Runnable> creationWaiters = new ArrayList<>();
+    private String creationFailure = "";
+
+    CoordinatorFinder(NodeRuntime runtime, GroupSettings settings, ControllerChannel controller) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.controller = controller;
+    }
+
+    void findCoordinators(short version, FindCoordinatorRequestData request, Consumer<ApiMessage> callback) {
+        if (isGroupKey(request.keyType()) && controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME) == null) {
+            creationWaiters.add(() -> callback.accept(createResponse(version, request)));
+            if (creationWaiters.size() == 1) {
+                createOffsetsTopic();
+            }
+        } else {
+            callback.accept(createResponse(version, request));
+        }
+    }
+
+    private void createOffsetsTopic() {
+        UUID topicId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
+        ControllerRequest request = new ControllerRequest.CreateTopic(
+                topicId, Topic.OFFSETS_TOPIC_NAME, settings.offsetsPartitionCount(), -1, List.of(), Map.of(), false);
+        controller.sendRequest(request, CREATION_TIMEOUT_MS, reply -> {
+            if (reply instanceof ControllerReply.Failure failure
+                    && failure.error() != ControllerError.TOPIC_ALREADY_EXISTS
+                    && !failure.message().equals(creationFailure)) {
+                creationFailure = failure.message();
+                LOG.warn("Cannot create the topic {}: {}", Topic.OFFSETS_TOPIC_NAME, creationFailure);
+            }
+            List<Runnable> waiters = creationWaiters;
+            creationWaiters = new ArrayList<>();
+            waiters.forEach(Runnable::run);
+        });
+    }
+
+    private FindCoordinatorResponseData createResponse(short version, FindCoordinatorRequestData request) {
+        if (version >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+            return new FindCoordinatorResponseData()
+                    .setCoordinators(request.coordinatorKeys().stream()
+                            .map(key -> findCoordinator(request.keyType(), key).setKey(key))
+                            .toList());
+        }
+        Coordinator coordinator = findCoordinator(request.keyType(), request.key());
+        return new FindCoordinatorResponseData()
+                .setErrorCode(coordinator.errorCode())
+                .setErrorMessage(coordinator.errorMessage())
+                .setNodeId(coordinator.nodeId())
+                .setHost(coordinator.host())
+                .setPort(coordinator.port());
+    }
+
+    private Coordinator findCoordinator(byte keyType, String key) {
+        if (keyType == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
+            return createFailure(
+                    Errors.UNSUPPORTED_VERSION,
+                    "epochlog does not support transactions. Remove transactional.id and set enable.idempotence=true.");
+        }
+        if (!isGroupKey(keyType)) {
+            return createFailure(
+                    Errors.UNSUPPORTED_VERSION,
+                    "epochlog supports consumer groups only, not share groups or other coordinators: keyType="
+                            + keyType);
+        }
+        MetadataImage image = controller.getImage();
+        PartitionId partitionId = ShardRouter.findOffsetsPartition(image, key);
+        if (partitionId == null) {
+            return createFailure(
+                    Errors.COORDINATOR_NOT_AVAILABLE,
+                    "The topic " + Topic.OFFSETS_TOPIC_NAME + " could not be created yet. " + creationFailure);
+        }
+        BrokerIncarnation leader =
+                Objects.requireNonNull(image.findPartition(partitionId)).leader();
+        if (leader == null || !image.isLive(leader)) {
+            return createFailure(
+                    Errors.COORDINATOR_NOT_AVAILABLE,
+                    "Partition " + partitionId.index() + " of " + Topic.OFFSETS_TOPIC_NAME + " has no live leader.");
+        }
+        Endpoint endpoint = Objects.requireNonNull(image.findBroker(leader.brokerId()))
+                .profile()
+                .kafkaEndpoint();
+        return new Coordinator()
+                .setNodeId(leader.brokerId())
+                .setHost(endpoint.host())
+                .setPort(endpoint.port())
+                .setErrorMessage(null);
+    }
+
+    private static boolean isGroupKey(byte keyType) {
+        return keyType == FindCoordinatorRequest.CoordinatorType.GROUP.id();
+    }
+
+    private static Coordinator createFailure(Errors error, String message) {
+        return new Coordinator()
+                .setErrorCode(error.code())
+                .setErrorMessage(message)
+                .setNodeId(-1)
+                .setHost("")
+                .setPort(-1);
+    }
+}

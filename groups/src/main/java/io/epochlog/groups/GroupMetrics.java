@@ -1,0 +1,25 @@
+package io.epochlog.groups;
+
+import io.epochlog.runtime.Metrics;
+
+/** The metrics of the group coordinator. Thread-safe. */
+record GroupMetrics(
+        Metrics.Counter loads,
+        Metrics.Counter unloads,
+        Metrics.Counter compactions,
+        Metrics.Counter incompleteWrites,
+        Metrics.Counter unexpectedErrors,
+        Metrics.Histogram loadDuration) {
+    static GroupMetrics createIn(Metrics metrics) {
+        return new GroupMetrics(
+                metrics.createCounter("group_loads_total", "Offsets partitions loaded by this coordinator."),
+                metrics.createCounter(
+                        "group_unloads_total", "Loaded offsets partitions dropped after a failure or a leader change."),
+                metrics.createCounter("group_compactions_total", "Completed compactions of offsets partitions."),
+                metrics.createCounter(
+                        "group_incomplete_writes_total", "Interrupted multi-batch writes skipped while loading."),
+                metrics.createCounter(
+                        "group_unexpected_errors_total", "Group operations that threw an unexpected exception."),
+                metrics.createHistogram("group_load_seconds", "Time to load an offsets partition."));
+    }
+}

@@ -1,0 +1,97 @@
+package io.epochlog.groups;
+
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.NodeRuntime;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that runs all shards of a broker, and what they share. The constructor and {@link #postTask} are for the
+ * state thread, the getters of final fields for both, and the rest for the group thread.
+ */
+final class GroupThread {
+    private final EventLoop loop;
+    private final GroupSettings settings;
+    private final GroupMetrics metrics;
+    private final ControllerChannel controller;
+    private final Mailbox inbox;
+    private final Mailbox outbox;
+    private MetadataImage postedImage = MetadataImage.EMPTY;
+
+    private final Set<Shard> shards = new LinkedHashSet<>();
+    private @Nullable KafkaShardFactory factory;
+    private @Nullable TopicCatalog topics;
+
+    GroupThread(NodeRuntime runtime, GroupSettings settings, GroupMetrics metrics, ControllerChannel controller) {
+        this.loop = runtime.threads().startLoop("groups");
+        this.settings = settings;
+        this.metrics = metrics;
+        this.controller = controller;
+        this.inbox = new Mailbox(runtime.loop(), loop, settings.handOffIntervalMs());
+        this.outbox = new Mailbox(loop, runtime.loop(), settings.handOffIntervalMs());
+        loop.execute(this::loadKafkaClasses);
+    }
+
+    /** Runs {@code task} on the group thread, where it sees the topics of the current image. */
+    void postTask(Runnable task) {
+        MetadataImage image = controller.getImage();
+        if (image.getIndex() != postedImage.getIndex()) {
+            postedImage = image;
+            inbox.execute(() -> updateTopics(new TopicCatalog(image)));
+        }
+        inbox.execute(task);
+    }
+
+    /** Runs {@code task} on the state thread. */
+    void postToStateThread(Runnable task) {
+        outbox.execute(task);
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    GroupSettings getSettings() {
+        return settings;
+    }
+
+    GroupMetrics getMetrics() {
+        return metrics;
+    }
+
+    KafkaShardFactory getFactory() {
+        return Objects.requireNonNull(factory);
+    }
+
+    TopicCatalog getTopics() {
+        return Objects.requireNonNull(topics);
+    }
+
+    void addShard(Shard shard) {
+        shards.add(shard);
+    }
+
+    void removeShard(Shard shard) {
+        shards.remove(shard);
+    }
+
+    /** Initializes the library off the state thread, and ahead of a follower's first failover. */
+    private void loadKafkaClasses() {
+        topics = new TopicCatalog(MetadataImage.EMPTY);
+        factory = new KafkaShardFactory(loop, settings);
+        factory.createShard(0, new ShardScheduler(loop, _ -> {}));
+    }
+
+    private void updateTopics(TopicCatalog nextTopics) {
+        TopicCatalog.Delta delta = getTopics().computeDelta(nextTopics);
+        topics = nextTopics;
+        if (!delta.isEmpty()) {
+            List.copyOf(shards).forEach(shard -> shard.handleTopicChanges(delta));
+        }
+    }
+}

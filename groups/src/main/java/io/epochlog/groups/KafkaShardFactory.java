@@ -1,0 +1,81 @@
+package io.epochlog.groups;
+
+import com.yammer.metrics.core.MetricsRegistry;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.group.GroupConfigManager;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
+import org.apache.kafka.timeline.SnapshotRegistry;
+
+/** Configures and creates Kafka's group state machines. Confined to the group thread. */
+final class KafkaShardFactory {
+    /** The server-side assignors of KIP-848 groups; the first is the default. */
+    static final List<String> ASSIGNOR_NAMES = List.of("uniform", "range");
+
+    private final Time time;
+    private final GroupCoordinatorConfig config;
+    private final GroupConfigManager groupConfigs;
+    private final GroupCoordinatorMetrics unexportedMetrics =
+            new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics());
+
+    /** Kafka measures intervals with the wall clock, so this one starts at the wall clock and never jumps. */
+    private record SteadyTime(EventLoop loop, long originMs) implements Time {
+        @Override
+        public long milliseconds() {
+            return originMs + loop.getMonotonicMs();
+        }
+
+        @Override
+        public long nanoseconds() {
+            return loop.getMonotonicNanos();
+        }
+
+        @Override
+        public void sleep(long durationMs) {
+            throw new UnsupportedOperationException("The group thread must not sleep");
+        }
+    }
+
+    KafkaShardFactory(EventLoop loop, GroupSettings settings) {
+        time = new SteadyTime(loop, loop.getWallClockMs() - loop.getMonotonicMs());
+        Map<String, Object> properties = new HashMap<>();
+        properties.put("offsets.retention.minutes", Integer.MAX_VALUE);
+        properties.put("group.initial.rebalance.delay.ms", settings.initialRebalanceDelayMs());
+        properties.put("group.consumer.assignors", ASSIGNOR_NAMES);
+        properties.put("group.consumer.assignor.offload.enable", false);
+        for (String prefix : List.of("group.consumer.", "group.consumer.min.", "group.consumer.max.")) {
+            properties.put(prefix + "session.timeout.ms", settings.consumerSessionTimeoutMs());
+            properties.put(prefix + "heartbeat.interval.ms", settings.consumerHeartbeatIntervalMs());
+            properties.put(prefix + "assignment.interval.ms", settings.assignmentIntervalMs());
+        }
+        config = new GroupCoordinatorConfig(new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false));
+        groupConfigs = new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of()));
+    }
+
+    /** The shard's snapshot registry stays empty: replies wait for the commit, and a failure discards the shard. */
+    GroupCoordinatorShard createShard(int partitionIndex, ShardScheduler scheduler) {
+        LogContext logContext = new LogContext("[offsets partition " + partitionIndex + "] ");
+        return new GroupCoordinatorShard.Builder(config, groupConfigs)
+                .withAuthorizerPlugin(Optional.empty())
+                .withLogContext(logContext)
+                .withSnapshotRegistry(new SnapshotRegistry(logContext))
+                .withTime(time)
+                .withTimer(scheduler)
+                .withExecutor(scheduler)
+                .withCoordinatorMetrics(unexportedMetrics)
+                .withTopicPartition(new TopicPartition(Topic.OFFSETS_TOPIC_NAME, partitionIndex))
+                .build();
+    }
+}

@@ -1,0 +1,112 @@
+package io.epochlog.groups;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetCommitResponse;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** Serves OffsetCommit and OffsetDelete. Called on the state thread; the static methods run on the group thread. */
+final class OffsetCommitApi {
+    private static final int FIRST_TOPIC_ID_VERSION = 10;
+
+    private final ShardRouter router;
+
+    OffsetCommitApi(ShardRouter router) {
+        this.router = router;
+    }
+
+    void commitOffsets(RequestContext context, OffsetCommitRequestData request, Consumer<ApiMessage> callback) {
+        router.submitRequest(
+                request.groupId(),
+                new PendingRequest<OffsetCommitResponseData>(
+                        (shard, reply) -> reply.complete(runCommit(shard, context, request)),
+                        error -> OffsetCommitRequest.getErrorResponse(request, error.error()),
+                        callback::accept));
+    }
+
+    void deleteOffsets(RequestContext context, OffsetDeleteRequestData request, Consumer<ApiMessage> callback) {
+        PendingRequest<OffsetDeleteResponseData> pending = new PendingRequest<>(
+                (shard, reply) -> reply.complete(runDelete(shard, context, request)),
+                error -> new OffsetDeleteResponseData()
+                        .setErrorCode(error.error().code()),
+                callback::accept);
+        if (request.groupId().isEmpty()) {
+            pending.fail(Errors.INVALID_GROUP_ID);
+        } else {
+            router.submitRequest(request.groupId(), pending);
+        }
+    }
+
+    /**
+     * R12: stores every offset with its topic ID, also for versions that send names. The retention time of versions 2 to 4
+     * is ignored, since offsets never expire.
+     */
+    private static OffsetCommitResponseData runCommit(
+            Shard shard, RequestContext context, OffsetCommitRequestData request) {
+        OffsetCommitRequestData validRequest = new OffsetCommitRequestData()
+                .setGroupId(request.groupId())
+                .setMemberId(request.memberId())
+                .setGroupInstanceId(request.groupInstanceId())
+                .setGenerationIdOrMemberEpoch(request.generationIdOrMemberEpoch());
+        boolean usesTopicIds = context.apiVersion() >= FIRST_TOPIC_ID_VERSION;
+        OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(usesTopicIds);
+        for (OffsetCommitRequestTopic requested : request.topics()) {
+            TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
+            Errors error = topic == null && usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            List<OffsetCommitRequestPartition> validPartitions = new ArrayList<>();
+            for (OffsetCommitRequestPartition partition : requested.partitions()) {
+                if (hasPartition(topic, partition.partitionIndex())) {
+                    validPartitions.add(partition);
+                } else {
+                    response.addPartition(requested.topicId(), requested.name(), partition.partitionIndex(), error);
+                }
+            }
+            if (topic != null && !validPartitions.isEmpty()) {
+                validRequest
+                        .topics()
+                        .add(new OffsetCommitRequestTopic()
+                                .setTopicId(topic.id())
+                                .setName(topic.name())
+                                .setPartitions(validPartitions));
+            }
+        }
+        if (!validRequest.topics().isEmpty()) {
+            response.merge(shard.applyResult(shard.getStateMachine().commitOffset(context, validRequest)));
+        }
+        return response.build().data();
+    }
+
+    private static OffsetDeleteResponseData runDelete(
+            Shard shard, RequestContext context, OffsetDeleteRequestData request) {
+        OffsetDeleteResponseData response =
+                shard.applyResult(shard.getStateMachine().deleteOffsets(context, request));
+        for (OffsetDeleteResponseTopic responseTopic : response.topics()) {
+            TopicMetadata topic = shard.getTopics().findTopic(Uuid.ZERO_UUID, responseTopic.name());
+            for (OffsetDeleteResponsePartition partition : responseTopic.partitions()) {
+                if (!hasPartition(topic, partition.partitionIndex())) {
+                    partition.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+                }
+            }
+        }
+        return response;
+    }
+
+    private static boolean hasPartition(@Nullable TopicMetadata topic, int partitionIndex) {
+        return topic != null && partitionIndex >= 0 && partitionIndex < topic.partitionCount();
+    }
+}

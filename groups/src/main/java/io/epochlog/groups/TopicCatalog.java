@@ -1,0 +1,113 @@
+package io.epochlog.groups;
+
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.jspecify.annotations.Nullable;
+
+/** The names, IDs and partition counts of the topics in one metadata image, as Kafka's state machine reads them. Immutable. */
+final class TopicCatalog implements CoordinatorMetadataImage {
+    private final MetadataImage image;
+    private final Map<String, TopicMetadata> topicsByName = new LinkedHashMap<>();
+    private final Map<Uuid, TopicMetadata> topicsById = new LinkedHashMap<>();
+
+    private record TopicEntry(String name, Uuid id, int partitionCount) implements TopicMetadata {
+        /** The built-in assignors ignore racks. Kafka sorts the result in place. */
+        @Override
+        public List<String> partitionRacks(int partitionIndex) {
+            return Collections.emptyList();
+        }
+    }
+
+    /** The step from {@code image} to a later catalog. Changed topics include the created ones. */
+    record Delta(List<Uuid> createdTopicIds, List<Uuid> changedTopicIds, Set<Uuid> deletedTopicIds, TopicCatalog image)
+            implements CoordinatorMetadataDelta {
+        boolean isEmpty() {
+            return changedTopicIds.isEmpty() && deletedTopicIds.isEmpty();
+        }
+    }
+
+    /** Leaves out internal topics, so that no regular expression matches them. */
+    TopicCatalog(MetadataImage image) {
+        this.image = image;
+        for (Topic topic : image.getTopics()) {
+            if (!topic.isInternal()) {
+                Uuid topicId =
+                        new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
+                TopicEntry entry =
+                        new TopicEntry(topic.name(), topicId, topic.partitions().size());
+                topicsByName.put(topic.name(), entry);
+                topicsById.put(topicId, entry);
+            }
+        }
+    }
+
+    Delta computeDelta(TopicCatalog next) {
+        Delta delta = new Delta(new ArrayList<>(), new ArrayList<>(), new LinkedHashSet<>(topicsById.keySet()), this);
+        next.topicsById.forEach((topicId, topic) -> {
+            if (!delta.deletedTopicIds().remove(topicId)) {
+                delta.createdTopicIds().add(topicId);
+            }
+            if (!topic.equals(topicsById.get(topicId))) {
+                delta.changedTopicIds().add(topicId);
+            }
+        });
+        return delta;
+    }
+
+    /** Finds a topic of a request, which names it by {@code topicId}, or by {@code name} if the ID is zero. */
+    @Nullable
+    TopicMetadata findTopic(Uuid topicId, String name) {
+        return topicId.equals(Uuid.ZERO_UUID) ? topicsByName.get(name) : topicsById.get(topicId);
+    }
+
+    boolean isTopicDeleted(Uuid topicId) {
+        return image.isTopicDeleted(new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
+    }
+
+    @Override
+    public Set<Uuid> topicIds() {
+        return topicsById.keySet();
+    }
+
+    @Override
+    public Set<String> topicNames() {
+        return topicsByName.keySet();
+    }
+
+    @Override
+    public Optional<TopicMetadata> topicMetadata(String topicName) {
+        return Optional.ofNullable(topicsByName.get(topicName));
+    }
+
+    @Override
+    public Optional<TopicMetadata> topicMetadata(Uuid topicId) {
+        return Optional.ofNullable(topicsById.get(topicId));
+    }
+
+    @Override
+    public CoordinatorMetadataDelta emptyDelta() {
+        return new Delta(List.of(), List.of(), Set.of(), this);
+    }
+
+    @Override
+    public long version() {
+        return image.getIndex();
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return topicsById.isEmpty();
+    }
+}
