@@ -13,6 +13,10 @@ import picocli.CommandLine.Option;
         versionProvider = EpochlogCommand.VersionProvider.class,
         subcommands = {
             ClusterCommand.class,
+            TopicCommand.class,
+            GroupCommand.class,
+            ProduceCommand.class,
+            ConsumeCommand.class,
         })
 final class EpochlogCommand {
     @Option(

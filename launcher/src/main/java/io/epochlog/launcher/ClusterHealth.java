@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
@@ -16,10 +15,8 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,22 +60,8 @@ public record ClusterHealth(
                     .map(Node::id)
                     .sorted()
                     .toList();
-            Set<String> topicNames = admin.listTopics(new ListTopicsOptions().listInternal(true))
-                    .names()
-                    .get();
-            List<TopicDescription> topics = new ArrayList<>();
-            for (KafkaFuture<TopicDescription> topic :
-                    new TreeMap<>(admin.describeTopics(topicNames).topicNameValues()).values()) {
-                try {
-                    topics.add(topic.get());
-                } catch (ExecutionException e) {
-                    // A topic that was deleted between the two requests is not a failure.
-                    if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
-                        throw e;
-                    }
-                }
-            }
-            return evaluateHealth(liveBrokers, topics);
+            return evaluateHealth(
+                    liveBrokers, Topics.describeAllTopics(admin, new ListTopicsOptions().listInternal(true)));
         } catch (ExecutionException e) {
             return createUnreachable(Objects.requireNonNullElse(e.getCause(), e));
         } catch (InterruptedException e) {

@@ -1,0 +1,229 @@
+package io.epochlog.cli;
+
+import io.epochlog.launcher.JvmShutdown;
+import io.epochlog.launcher.Polling;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Prints records through a stock consumer. A group's offsets are committed only for records already written out. */
+@Command(name = "consume", description = "Print the records of a topic, one per line.")
+final class ConsumeCommand implements Callable<Integer> {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Mixin
+    OutputOptions output;
+
+    @Parameters(paramLabel = "TOPIC", description = "Topic name.")
+    String topic;
+
+    @Option(
+            names = "--group",
+            paramLabel = "GROUP",
+            description = "Join this group, resume from its offsets and commit the printed records.")
+    @Nullable
+    String groupId;
+
+    @Option(
+            names = "--from-beginning",
+            description = "Start at the log start, not the end, where there is no committed offset.")
+    boolean startsAtBeginning;
+
+    @Option(
+            names = "--partition",
+            paramLabel = "INDEX",
+            split = ",",
+            description = "Read only these partitions. Not with --group.")
+    List<Integer> partitionIndexes = new ArrayList<>();
+
+    @Option(names = "--offset", paramLabel = "OFFSET", description = "Start at this offset. Not with --group.")
+    @Nullable
+    Long startOffset;
+
+    @Option(names = "--max-messages", paramLabel = "COUNT", description = "Exit after COUNT records.")
+    long maxRecordCount = Long.MAX_VALUE;
+
+    @Option(
+            names = "--until-end",
+            description = "Exit after the records that exist now; fail if none of them arrives within --timeout.")
+    boolean stopsAtEnd;
+
+    @Option(names = "--idle-timeout", paramLabel = "DURATION", description = "Exit after this long without a record.")
+    @Nullable
+    Duration idleTimeout;
+
+    @Option(names = "--key-separator", paramLabel = "TEXT", description = "Print the key and TEXT before each value.")
+    @Nullable
+    String keySeparator;
+
+    private long printedCount;
+
+    @Override
+    public Integer call() throws ExecutionException, InterruptedException, IOException {
+        validateOptions();
+        List<TopicPartition> partitions;
+        try (Admin admin = connection.createAdmin()) {
+            partitions = TopicQueries.selectPartitions(admin, topic, partitionIndexes);
+        }
+        // On SIGINT, the hook delays the exit until the consumer has committed and left its group.
+        CountDownLatch closed = new CountDownLatch(1);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> waitForClose(closed), "consumer-close"));
+        try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+            Map<TopicPartition, Long> endOffsets = stopsAtEnd ? consumer.endOffsets(partitions) : Map.of();
+            selectStartPosition(consumer, partitions);
+            // Unlike System.out, this stream reports a failed write, such as to a closed pipe.
+            printRecords(
+                    consumer,
+                    new RecordPrinter(new FileOutputStream(FileDescriptor.out), output.isJson(), keySeparator),
+                    endOffsets);
+        } finally {
+            closed.countDown();
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private void validateOptions() {
+        if (groupId != null && (startOffset != null || !partitionIndexes.isEmpty())) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--group excludes --partition and --offset; use 'epochlog group reset-offsets' to move a group");
+        }
+        if (startOffset != null && startsAtBeginning) {
+            throw new ParameterException(command.commandLine(), "--offset excludes --from-beginning");
+        }
+        if (maxRecordCount < 1) {
+            throw new ParameterException(
+                    command.commandLine(), "--max-messages=" + maxRecordCount + " must be positive");
+        }
+    }
+
+    private KafkaConsumer<byte[], byte[]> createConsumer() {
+        Properties properties = connection.getClientProperties();
+        properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
+        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+        if (startsAtBeginning) {
+            properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        }
+        properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+        if (groupId != null) {
+            properties.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
+        }
+        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    private void selectStartPosition(KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+        if (groupId != null) {
+            consumer.subscribe(List.of(topic));
+            return;
+        }
+        consumer.assign(partitions);
+        if (startOffset != null) {
+            Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
+            Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+            for (TopicPartition partition : partitions) {
+                LogRange range = new LogRange(
+                        partition,
+                        Objects.requireNonNull(startOffsets.get(partition)),
+                        Objects.requireNonNull(endOffsets.get(partition)));
+                consumer.seek(partition, range.checkOffset(startOffset));
+            }
+        }
+    }
+
+    private void printRecords(
+            KafkaConsumer<byte[], byte[]> consumer, RecordPrinter printer, Map<TopicPartition, Long> endOffsets)
+            throws IOException {
+        long lastRecordNanos = System.nanoTime();
+        while (printedCount < maxRecordCount && !JvmShutdown.isInProgress() && !hasReachedEnd(consumer, endOffsets)) {
+            ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+            if (!records.isEmpty()) {
+                printBatch(consumer, printer, records);
+                lastRecordNanos = System.nanoTime();
+            }
+            Duration idleTime = Duration.ofNanos(System.nanoTime() - lastRecordNanos);
+            if (idleTimeout != null && idleTime.compareTo(idleTimeout) >= 0) {
+                break;
+            }
+            if (stopsAtEnd && idleTime.compareTo(connection.getTimeout()) >= 0) {
+                throw new CommandException(
+                        "the end of topic '%s' was not reached: no record arrived for %d ms (see --timeout)"
+                                .formatted(topic, idleTime.toMillis()));
+            }
+        }
+        if (groupId != null) {
+            consumer.commitSync();
+        }
+    }
+
+    private void printBatch(
+            KafkaConsumer<byte[], byte[]> consumer, RecordPrinter printer, ConsumerRecords<byte[], byte[]> records)
+            throws IOException {
+        for (TopicPartition partition : records.partitions()) {
+            for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+                if (printedCount == maxRecordCount) {
+                    // Rewinding keeps the records that were fetched but not printed out of the commit.
+                    consumer.seek(partition, record.offset());
+                    break;
+                }
+                printer.printRecord(record);
+                printedCount++;
+            }
+        }
+        printer.flushOutput();
+        if (groupId != null) {
+            try {
+                consumer.commitSync();
+            } catch (RebalanceInProgressException e) {
+                command.commandLine()
+                        .getErr()
+                        .println(
+                                "warning: a rebalance prevented a commit; the group may receive the last records again");
+            }
+        }
+    }
+
+    private boolean hasReachedEnd(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets) {
+        Set<TopicPartition> assignment = consumer.assignment();
+        return stopsAtEnd
+                && !assignment.isEmpty()
+                && assignment.stream()
+                        .allMatch(partition -> consumer.position(partition) >= endOffsets.getOrDefault(partition, 0L));
+    }
+
+    private void waitForClose(CountDownLatch closed) {
+        Polling.waitUntil(connection.getTimeout(), () -> closed.getCount() == 0);
+    }
+}

@@ -1,0 +1,165 @@
+package io.epochlog.cli;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Sends each line of standard input as one record, through an idempotent stock producer. */
+@Command(
+        name = "produce",
+        description =
+                "Write each non-empty line of standard input as one record. Succeeds only if every record was acknowledged.")
+final class ProduceCommand implements Callable<Integer> {
+    enum Compression {
+        NONE,
+        GZIP,
+        SNAPPY,
+        LZ4,
+        ZSTD
+    }
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Parameters(paramLabel = "TOPIC", description = "Topic name.")
+    String topic;
+
+    @Option(
+            names = "--key-separator",
+            paramLabel = "TEXT",
+            description = "Split each line into key and value at the first occurrence of TEXT.")
+    @Nullable
+    String keySeparator;
+
+    @Option(
+            names = "--partition",
+            paramLabel = "INDEX",
+            description = "Write to this partition instead of partitioning by key.")
+    @Nullable
+    Integer partition;
+
+    @Option(names = "--header", paramLabel = "KEY=VALUE", description = "Header of every record. Repeatable.")
+    Map<String, String> headers = new LinkedHashMap<>();
+
+    @Option(
+            names = "--compression",
+            paramLabel = "TYPE",
+            description = "One of none, gzip, snappy, lz4, zstd. Default: none.")
+    @Nullable
+    Compression compression;
+
+    /** Written by the producer's network thread. */
+    private final AtomicLong acknowledgedCount = new AtomicLong();
+
+    private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
+
+    @Override
+    public Integer call() throws ExecutionException, InterruptedException, IOException {
+        if (keySeparator != null && keySeparator.isEmpty()) {
+            throw new ParameterException(command.commandLine(), "--key-separator must not be empty");
+        }
+        try (Admin admin = connection.createAdmin()) {
+            TopicQueries.selectPartitions(admin, topic, partition == null ? List.of() : List.of(partition));
+        }
+        Properties properties = createProducerProperties();
+        LineReader lines = new LineReader(
+                System.in, new ProducerConfig(properties).getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG));
+        try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(properties)) {
+            sendLines(lines, producer);
+        } catch (CommandException e) {
+            firstFailure.compareAndSet(null, e.getMessage());
+        }
+        if (firstFailure.get() != null) {
+            throw new CommandException(
+                    "%s; %d records were acknowledged".formatted(firstFailure.get(), acknowledgedCount.get()));
+        }
+        command.commandLine().getErr().printf("Produced %d records to %s.%n", acknowledgedCount.get(), topic);
+        return CommandLine.ExitCode.OK;
+    }
+
+    private Properties createProducerProperties() {
+        Properties properties = connection.getClientProperties();
+        properties.putIfAbsent(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true");
+        properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+        properties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+        if (compression != null) {
+            properties.put(
+                    ProducerConfig.COMPRESSION_TYPE_CONFIG, compression.name().toLowerCase(Locale.ROOT));
+        }
+        // The producer refuses a delivery timeout below the sum of these two settings.
+        ProducerConfig config = new ProducerConfig(properties);
+        long minTimeoutMs = config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG)
+                + config.getLong(ProducerConfig.LINGER_MS_CONFIG);
+        properties.putIfAbsent(
+                ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
+                Math.clamp(Math.max(connection.getTimeout().toMillis(), minTimeoutMs), 1, Integer.MAX_VALUE));
+        return properties;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback receives every outcome.
+    private void sendLines(LineReader lines, KafkaProducer<byte[], byte[]> producer) throws IOException {
+        while (firstFailure.get() == null) {
+            byte[] line = lines.readLine();
+            if (line == null) {
+                return;
+            }
+            long lineNumber = lines.getLineNumber();
+            ProducerRecord<byte[], byte[]> record = createRecord(line, lineNumber);
+            headers.forEach((key, value) -> record.headers().add(key, value.getBytes(StandardCharsets.UTF_8)));
+            producer.send(record, (_, failure) -> {
+                if (failure == null) {
+                    acknowledgedCount.incrementAndGet();
+                } else {
+                    firstFailure.compareAndSet(
+                            null,
+                            "line %d was not acknowledged: %s"
+                                    .formatted(lineNumber, ErrorReporter.describeFailure(failure)));
+                }
+            });
+        }
+    }
+
+    private ProducerRecord<byte[], byte[]> createRecord(byte[] line, long lineNumber) {
+        if (keySeparator == null) {
+            return new ProducerRecord<>(topic, partition, null, line);
+        }
+        byte[] separator = keySeparator.getBytes(StandardCharsets.UTF_8);
+        for (int index = 0; index + separator.length <= line.length; index++) {
+            int valueIndex = index + separator.length;
+            if (Arrays.equals(line, index, valueIndex, separator, 0, separator.length)) {
+                return new ProducerRecord<>(
+                        topic,
+                        partition,
+                        Arrays.copyOf(line, index),
+                        Arrays.copyOfRange(line, valueIndex, line.length));
+            }
+        }
+        throw new CommandException(
+                "line %d does not contain the key separator '%s'".formatted(lineNumber, keySeparator));
+    }
+}
