@@ -63,16 +63,6 @@ public final class EpochHistory {
 
     /** Binary search for the length of the prefix that satisfies {@code condition}. */
     private int countEntriesWhile(Predicate<EpochEntry> condition) {
-        int low = 0;
-        int high = entries.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (condition.test(entries.get(middle))) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return Search.countPrefix(entries.size(), index -> condition.test(entries.get(index)));
     }
 }

@@ -1,0 +1,187 @@
+package io.epochlog.storage;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The location and header fields of a log's most recent batches, in one primitive array. Confined to the state thread;
+ * a {@link #shareFrom shared} range can be read by any thread, because an element is never overwritten.
+ *
+ * <p>Invariants: the batches are consecutive and end at the log end, and include all that are not yet in segments.
+ * {@link #getBaseOffset} and {@link #getCumulativeBytes} also accept the index after the last batch.
+ */
+final class CachedBatches {
+    private static final int BASE_OFFSET = 0;
+    private static final int CUMULATIVE_BYTES = 1;
+    private static final int ADDRESS = 2;
+    private static final int PRODUCER_ID = 3;
+    private static final int PRODUCER_SEQUENCE = 4;
+    private static final int APPEND_TIME = 5;
+    private static final int MAX_TIMESTAMP = 6;
+    private static final int FIELD_COUNT = 7;
+    private static final int MIN_CAPACITY = 4;
+
+    private long[] fields = new long[0];
+    private int start;
+    private int count;
+    private long endOffset;
+    private long endBytes;
+    private long lastAppendTimeMs;
+
+    CachedBatches(RetentionMark end) {
+        setEnd(end);
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    long getBaseOffset(int index) {
+        return index == count ? endOffset : getField(index, BASE_OFFSET);
+    }
+
+    long getCumulativeBytes(int index) {
+        return index == count ? endBytes : getField(index, CUMULATIVE_BYTES);
+    }
+
+    int getSizeBytes(int index) {
+        return (int) (getCumulativeBytes(index + 1) - getCumulativeBytes(index));
+    }
+
+    long getAddress(int index) {
+        return getField(index, ADDRESS);
+    }
+
+    long getProducerId(int index) {
+        return getField(index, PRODUCER_ID);
+    }
+
+    long getMaxTimestampMs(int index) {
+        return getField(index, MAX_TIMESTAMP);
+    }
+
+    /** Returns the producer's packed epoch and last sequence after the batch. */
+    long getProducerState(int index) {
+        long packed = getField(index, PRODUCER_SEQUENCE);
+        return ProducerEntry.packState(
+                (short) (packed >>> 32), ProducerEntry.addToSequence((int) packed, getRecordCount(index) - 1));
+    }
+
+    /** Returns the boundary after the batch. */
+    RetentionMark getEndMark(int index) {
+        return new RetentionMark(getBaseOffset(index + 1), getCumulativeBytes(index + 1), getField(index, APPEND_TIME));
+    }
+
+    /** Returns the index of the batch that contains {@code offset}: 0 if it is earlier, the count if it is later. */
+    int findIndex(long offset) {
+        if (count > 0 && offset >= getBaseOffset(count - 1)) {
+            return offset < endOffset ? count - 1 : count;
+        }
+        return Search.countPrefix(count, index -> getBaseOffset(index + 1) <= offset);
+    }
+
+    /** Adds the batch whose header is at {@code position} of {@code source}. Append times never decrease. */
+    void addBatch(ByteBuffer source, int position, long address, long appendTimeMs) {
+        if ((start + count + 1) * FIELD_COUNT > fields.length) {
+            reallocateFields();
+        }
+        lastAppendTimeMs = Math.max(lastAppendTimeMs, appendTimeMs);
+        int base = (start + count++) * FIELD_COUNT;
+        fields[base + BASE_OFFSET] = endOffset;
+        fields[base + CUMULATIVE_BYTES] = endBytes;
+        fields[base + ADDRESS] = address;
+        fields[base + PRODUCER_ID] = BatchHeader.getProducerId(source, position);
+        fields[base + PRODUCER_SEQUENCE] = ProducerEntry.packState(
+                BatchHeader.getProducerEpoch(source, position), BatchHeader.getFirstSequence(source, position));
+        fields[base + APPEND_TIME] = lastAppendTimeMs;
+        fields[base + MAX_TIMESTAMP] = BatchHeader.getMaxTimestampMs(source, position);
+        endOffset += BatchHeader.getOffsetCount(source, position);
+        endBytes += BatchHeader.getBatchSize(source, position);
+    }
+
+    /** Adds the producer's batches from {@code offset} on to {@code entry}. */
+    void addProducerBatches(ProducerEntry entry, long offset) {
+        for (int index = findIndex(offset); index < count; index++) {
+            if (getProducerId(index) == entry.getProducerId()) {
+                addToEntry(index, entry);
+            }
+        }
+    }
+
+    void addToEntry(int index, ProducerEntry entry) {
+        long packed = getField(index, PRODUCER_SEQUENCE);
+        entry.addBatch((short) (packed >>> 32), (int) packed, getRecordCount(index), getBaseOffset(index));
+    }
+
+    /** Copies the batches from {@code firstIndex} to before {@code endIndex} into {@code target}, from its index 0. */
+    void copyBatches(CacheView view, int firstIndex, int endIndex, ByteBuffer target) {
+        int position = 0;
+        for (int index = firstIndex; index < endIndex; index++) {
+            int sizeBytes = getSizeBytes(index);
+            view.readBytes(getAddress(index), target, position, sizeBytes);
+            position += sizeBytes;
+        }
+    }
+
+    /** Returns the index after the batches from {@code firstIndex} that fit the limits, at least one. */
+    int findEndIndex(int firstIndex, long limitOffset, int maxBytes) {
+        long limitBytes = getCumulativeBytes(firstIndex) + maxBytes;
+        int endIndex = firstIndex + 1;
+        while (endIndex < count
+                && getBaseOffset(endIndex) < limitOffset
+                && getCumulativeBytes(endIndex + 1) <= limitBytes) {
+            endIndex++;
+        }
+        return endIndex;
+    }
+
+    /** Returns a read-only snapshot of the batches from {@code offset} on, without copying them. */
+    CachedBatches shareFrom(long offset) {
+        int firstIndex = findIndex(offset);
+        CachedBatches shared = new CachedBatches(new RetentionMark(endOffset, endBytes, lastAppendTimeMs));
+        shared.fields = fields;
+        shared.start = start + firstIndex;
+        shared.count = count - firstIndex;
+        return shared;
+    }
+
+    void truncateTo(RetentionMark end) {
+        count = findIndex(end.offset());
+        setEnd(end);
+        reallocateFields();
+    }
+
+    /** Forgets the batches that start below {@code address}. */
+    void removeEvicted(long address) {
+        int removedCount = Search.countPrefix(count, index -> getAddress(index) < address);
+        start += removedCount;
+        count -= removedCount;
+        if (count < start / 4) {
+            reallocateFields();
+        }
+    }
+
+    private void setEnd(RetentionMark end) {
+        endOffset = end.offset();
+        endBytes = end.cumulativeBytes();
+        lastAppendTimeMs = end.appendTimeMs();
+    }
+
+    private void reallocateFields() {
+        long[] newFields = new long[(count + count / 2 + MIN_CAPACITY) * FIELD_COUNT];
+        System.arraycopy(fields, start * FIELD_COUNT, newFields, 0, count * FIELD_COUNT);
+        fields = newFields;
+        start = 0;
+    }
+
+    private int getRecordCount(int index) {
+        return (int) (getBaseOffset(index + 1) - getBaseOffset(index));
+    }
+
+    private long getField(int index, int field) {
+        return fields[(start + index) * FIELD_COUNT + field];
+    }
+}

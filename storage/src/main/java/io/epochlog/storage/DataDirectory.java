@@ -1,0 +1,107 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/** The layout of a broker's data directory, and its validation and creation. Every method blocks. */
+final class DataDirectory {
+    static final String IDENTITY = "identity";
+    static final String CHECKPOINT = "checkpoint";
+    static final String WAL = "wal";
+    static final String LOGS = "logs";
+    static final String QUARANTINE = "quarantine";
+    static final String TEMPORARY_SUFFIX = ".tmp";
+
+    /** A file ID is the number of the checkpoint that created the file, followed by a counter of this many bits. */
+    static final int FILE_COUNTER_BITS = 24;
+
+    private static final List<String> SUBDIRECTORIES = List.of(WAL, LOGS, QUARANTINE);
+    private static final Set<String> EXPECTED_NAMES = Set.of(
+            ".lock",
+            "lost+found",
+            IDENTITY,
+            IDENTITY + TEMPORARY_SUFFIX,
+            CHECKPOINT,
+            CHECKPOINT + TEMPORARY_SUFFIX,
+            WAL,
+            LOGS,
+            QUARANTINE);
+
+    private DataDirectory() {}
+
+    /** Returns the identity of the directory, which is initialized if it is empty. */
+    static DirectoryIdentity openDirectory(Disk disk, int nodeId, RandomGenerator random) throws IOException {
+        List<String> foreignNames = disk.listDirectory("").stream()
+                .filter(name -> !EXPECTED_NAMES.contains(name))
+                .limit(10)
+                .toList();
+        if (!foreignNames.isEmpty()) {
+            throw new OperatorException("the data directory contains files=" + foreignNames
+                    + " that do not belong to a broker; use an empty directory or this broker's own");
+        }
+        boolean initialized = disk.exists(IDENTITY)
+                || !disk.listDirectory(WAL).isEmpty()
+                || !disk.listDirectory(LOGS).isEmpty();
+        DirectoryIdentity identity = initialized
+                ? readIdentity(disk)
+                : new DirectoryIdentity(nodeId, new UUID(random.nextLong(), random.nextLong()), null);
+        if (identity.nodeId() != nodeId) {
+            throw new OperatorException("the data directory belongs to nodeId=" + identity.nodeId()
+                    + ", but this broker has nodeId=" + nodeId);
+        }
+        // A killed process can leave directory changes that are visible but not durable.
+        for (String directory : SUBDIRECTORIES) {
+            disk.createDirectories(directory);
+            FileIo.syncDirectory(disk, directory);
+        }
+        FileIo.syncDirectory(disk, "");
+        if (!initialized) {
+            Checkpoint.FORMAT.writeFile(disk, CHECKPOINT, Checkpoint.EMPTY);
+            DirectoryIdentity.FORMAT.writeFile(disk, IDENTITY, identity);
+        }
+        return identity;
+    }
+
+    static DirectoryIdentity readIdentity(Disk disk) throws IOException {
+        try {
+            return DirectoryIdentity.FORMAT.readFile(disk, IDENTITY);
+        } catch (DamagedDataException e) {
+            throw new OperatorException("cannot identify the data directory as a broker's: " + e.getMessage(), e);
+        }
+    }
+
+    static String getLogFilePath(PartitionId partitionId, long fileId, String extension) {
+        return LOGS + "/" + partitionId + "." + Long.toHexString(fileId) + "." + extension;
+    }
+
+    /** Returns the path under which a copy of {@code path} is quarantined; {@code label} makes it unique. */
+    static String getQuarantinePath(String path, String label) {
+        return QUARANTINE + "/" + label + "." + path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    /** Returns the files of logs that {@code checkpoint} does not use, among those created up to {@code maxNumber}. */
+    static List<String> listUnusedFiles(Disk disk, Checkpoint checkpoint, long maxNumber) throws IOException {
+        Set<String> usedPaths = new HashSet<>();
+        for (LogImage image : checkpoint.logs()) {
+            usedPaths.addAll(image.storedLog().listPaths(image.partitionId()));
+        }
+        return disk.listDirectory(LOGS).stream()
+                .map(name -> LOGS + "/" + name)
+                .filter(path -> !usedPaths.contains(path) && isCreatedBy(path, maxNumber))
+                .toList();
+    }
+
+    private static boolean isCreatedBy(String path, long maxNumber) {
+        String[] parts = path.split("\\.", -1);
+        return parts.length == 3
+                && parts[1].matches("[0-9a-f]{1,15}")
+                && Long.parseLong(parts[1], 16) >>> FILE_COUNTER_BITS <= maxNumber;
+    }
+}

@@ -1,0 +1,65 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** The store's threads. They are separate so that no slow operation delays a WAL write or a read. */
+final class DiskThreads {
+    private final EventLoop walThread;
+    private final Worker maintenanceWorker;
+    private final List<Worker> writers = new ArrayList<>();
+    private final List<Worker> readers = new ArrayList<>();
+
+    /** A thread, and the segment reader and buffer that only it uses. */
+    record Worker(EventLoop thread, SegmentReader segmentReader, AlignedBuffer writeBuffer) {}
+
+    DiskThreads(NodeRuntime runtime, StorageSettings settings, StorageMetrics metrics) {
+        Function<String, Worker> startWorker = name -> new Worker(
+                runtime.threads().startLoop(name),
+                new SegmentReader(runtime.disk(), metrics.indexRebuilds),
+                new AlignedBuffer(runtime.disk()));
+        walThread = runtime.threads().startLoop("wal");
+        maintenanceWorker = startWorker.apply("storage-maintenance");
+        for (int index = 0; index < settings.writerThreadCount(); index++) {
+            writers.add(startWorker.apply("segment-writer-" + index));
+        }
+        for (int index = 0; index < settings.readerThreadCount(); index++) {
+            readers.add(startWorker.apply("segment-reader-" + index));
+        }
+    }
+
+    EventLoop getWalThread() {
+        return walThread;
+    }
+
+    /** Returns the worker that preallocates, verifies, quarantines and deletes files. */
+    Worker getMaintenanceWorker() {
+        return maintenanceWorker;
+    }
+
+    EventLoop getMaintenanceThread() {
+        return maintenanceWorker.thread();
+    }
+
+    List<Worker> getWriters() {
+        return writers;
+    }
+
+    Worker getReader(PartitionId partitionId) {
+        return readers.get(Math.floorMod(partitionId.topicId().hashCode() + partitionId.index(), readers.size()));
+    }
+
+    /** Runs {@code task} on the maintenance thread after all reads submitted so far, so that it can delete their files. */
+    void executeAfterReads(Runnable task) {
+        Runnable chain = () -> getMaintenanceThread().execute(task);
+        for (Worker reader : readers) {
+            Runnable next = chain;
+            chain = () -> reader.thread().execute(next);
+        }
+        chain.run();
+    }
+}

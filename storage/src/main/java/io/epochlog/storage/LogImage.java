@@ -1,0 +1,12 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import java.util.List;
+
+/** One log in a {@link Checkpoint}. Its log end offset is the end of {@code storedLog}. */
+public record LogImage(
+        PartitionId partitionId,
+        long logStartOffset,
+        long highWatermark,
+        List<EpochEntry> history,
+        StoredLog storedLog) {}

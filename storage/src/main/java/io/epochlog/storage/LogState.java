@@ -1,0 +1,210 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.Invariants;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of one log: what the last checkpoint stored, plus the batches in the tail cache. Live changes and WAL
+ * replay go through the same methods, none of which does I/O. Confined to the state thread.
+ */
+final class LogState {
+    private final PartitionId partitionId;
+    private final EpochHistory history = new EpochHistory();
+    private StoredLog storedLog;
+    private CachedBatches batches;
+    private long logStartOffset;
+    private long highWatermark;
+    private long generation;
+    private boolean deleted;
+
+    /** Whether the log has changed since the last checkpoint began. */
+    private boolean dirty;
+
+    /** The lowest truncation since the last checkpoint began, which applies to that checkpoint's result too. */
+    private @Nullable RetentionMark lowestTruncation;
+
+    private boolean replacedSinceCheckpoint;
+
+    LogState(LogImage image) {
+        partitionId = image.partitionId();
+        image.history().forEach(history::addEntry);
+        storedLog = image.storedLog();
+        batches = new CachedBatches(storedLog.getEnd());
+        logStartOffset = image.logStartOffset();
+        highWatermark = image.highWatermark();
+    }
+
+    PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    EpochHistory getHistory() {
+        return history;
+    }
+
+    StoredLog getStoredLog() {
+        return storedLog;
+    }
+
+    CachedBatches getCachedBatches() {
+        return batches;
+    }
+
+    long getLogStartOffset() {
+        return logStartOffset;
+    }
+
+    long getHighWatermark() {
+        return highWatermark;
+    }
+
+    long getLogEndOffset() {
+        return batches.getEndOffset();
+    }
+
+    LogPosition getEndPosition() {
+        return new LogPosition(history.getLastEpoch(), getLogEndOffset());
+    }
+
+    /** Returns a number that changes whenever records are removed from the end, which invalidates reads in progress. */
+    long getGeneration() {
+        return generation;
+    }
+
+    boolean isDeleted() {
+        return deleted;
+    }
+
+    /** Returns whether the log was clean. */
+    boolean markDirty() {
+        boolean wasClean = !dirty;
+        dirty = true;
+        return wasClean;
+    }
+
+    void markDeleted() {
+        deleted = true;
+        generation++;
+    }
+
+    void advanceHighWatermark(long offset) {
+        highWatermark = Math.max(highWatermark, offset);
+    }
+
+    void advanceLogStart(long offset) {
+        logStartOffset = Math.max(logStartOffset, offset);
+    }
+
+    void truncateTo(LogPosition position) {
+        history.removeEntriesAbove(position.epoch());
+        if (position.offset() >= getLogEndOffset()) {
+            return;
+        }
+        RetentionMark end = findBoundary(position.offset());
+        storedLog = storedLog.truncateTo(end);
+        batches.truncateTo(end);
+        highWatermark = Math.min(highWatermark, end.offset());
+        if (lowestTruncation == null || end.offset() < lowestTruncation.offset()) {
+            lowestTruncation = end;
+        }
+        generation++;
+    }
+
+    void installSnapshot(LogSnapshot snapshot) {
+        history.removeEntriesAbove(Integer.MIN_VALUE);
+        snapshot.history().forEach(history::addEntry);
+        storedLog = StoredLog.createFrom(snapshot);
+        batches = new CachedBatches(storedLog.getEnd());
+        logStartOffset = snapshot.offset();
+        highWatermark = snapshot.offset();
+        replacedSinceCheckpoint = true;
+        generation++;
+    }
+
+    /** Implements {@link PartitionLog#readCached}. */
+    @Nullable
+    ByteBuffer readCached(CacheView view, long offset, long endOffset, int maxBytes) {
+        if (offset < batches.getBaseOffset(0)) {
+            return null;
+        }
+        int firstIndex = batches.findIndex(offset);
+        if (batches.getAddress(firstIndex) < view.getStartAddress()) {
+            return null;
+        }
+        int endIndex = batches.findEndIndex(firstIndex, endOffset, maxBytes);
+        ByteBuffer copy = ByteBuffer.allocate(
+                (int) (batches.getCumulativeBytes(endIndex) - batches.getCumulativeBytes(firstIndex)));
+        batches.copyBatches(view, firstIndex, endIndex, copy);
+        return copy;
+    }
+
+    /** Returns the size of the batches from the last known boundary at or below the log start. */
+    long getSizeBytes() {
+        return getEndBytes()
+                - findLastMark(mark -> mark.offset() <= logStartOffset).cumulativeBytes();
+    }
+
+    /** R11: retention never passes the high watermark. It keeps at least {@code retentionBytes} unless they expired. */
+    long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
+        long endBytes = getEndBytes();
+        RetentionMark limit = findLastMark(mark -> (retentionMs >= 0 && nowMs - mark.appendTimeMs() >= retentionMs)
+                || (retentionBytes >= 0 && endBytes - mark.cumulativeBytes() >= retentionBytes));
+        return Math.clamp(limit.offset(), logStartOffset, highWatermark);
+    }
+
+    /** Returns whether a checkpoint could delete a segment. */
+    boolean hasExpiredSegment() {
+        return !storedLog.segments().isEmpty()
+                && storedLog.segments().getFirst().endOffset() <= logStartOffset;
+    }
+
+    /** Captures the log for a checkpoint. The image does not include the batches that are only cached. */
+    LogImage beginCheckpoint() {
+        dirty = false;
+        lowestTruncation = null;
+        replacedSinceCheckpoint = false;
+        return new LogImage(partitionId, logStartOffset, highWatermark, List.copyOf(history.getEntries()), storedLog);
+    }
+
+    /** Adopts the files that a checkpoint wrote, as far as they are still part of the log; returns whether all are. */
+    boolean completeCheckpoint(StoredLog result) {
+        if (deleted || replacedSinceCheckpoint) {
+            return false;
+        }
+        storedLog = lowestTruncation == null ? result : result.truncateTo(lowestTruncation);
+        return lowestTruncation == null;
+    }
+
+    private long getEndBytes() {
+        return batches.getCumulativeBytes(batches.getCount());
+    }
+
+    private RetentionMark findLastMark(Predicate<RetentionMark> condition) {
+        int count = Search.countPrefix(batches.getCount(), index -> condition.test(batches.getEndMark(index)));
+        return count > 0 ? batches.getEndMark(count - 1) : storedLog.findLastMark(condition);
+    }
+
+    /** Returns a mark at {@code offset}. Its time may be too late, and below the cached batches its size too small. */
+    private RetentionMark findBoundary(long offset) {
+        if (offset < batches.getBaseOffset(0)) {
+            long cumulativeBytes =
+                    storedLog.findLastMark(mark -> mark.offset() <= offset).cumulativeBytes();
+            return new RetentionMark(offset, cumulativeBytes, storedLog.getEnd().appendTimeMs());
+        }
+        int index = batches.findIndex(offset);
+        Invariants.checkState(
+                batches.getBaseOffset(index) == offset,
+                "offset=%s of partition=%s is inside a batch",
+                offset,
+                partitionId);
+        return new RetentionMark(
+                offset,
+                batches.getCumulativeBytes(index),
+                batches.getEndMark(index).appendTimeMs());
+    }
+}

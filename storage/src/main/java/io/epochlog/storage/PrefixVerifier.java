@@ -1,0 +1,33 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** R2: finds how much of a damaged log is intact, by reading all of it. Blocks. */
+final class PrefixVerifier {
+    private static final Logger LOG = LoggerFactory.getLogger(PrefixVerifier.class);
+
+    private long verifiedOffset = -1;
+
+    private PrefixVerifier() {}
+
+    /** Returns the end of the intact batches, or -1 if the producer state that precedes them is lost. */
+    static long findVerifiedEnd(SegmentReader reader, PartitionId partitionId, StoredLog log) {
+        PrefixVerifier verifier = new PrefixVerifier();
+        try {
+            new StoredProducers(reader, partitionId, log).verifyStartSnapshot();
+            verifier.verifiedOffset = log.start().offset();
+            for (Segment segment : log.segments()) {
+                reader.scanChunks(
+                        partitionId,
+                        segment,
+                        chunk -> verifier.verifiedOffset = Math.min(chunk.endOffset(), segment.endOffset()));
+            }
+        } catch (DamagedDataException e) {
+            LOG.warn(
+                    "Partition={} is intact up to offset={}: {}", partitionId, verifier.verifiedOffset, e.getMessage());
+        }
+        return verifier.verifiedOffset;
+    }
+}

@@ -1,0 +1,157 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.codec.WireReader;
+import io.epochlog.runtime.codec.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** One producer's epoch and its last five batches in that epoch, and the rules of deduplication (P4). */
+final class ProducerEntry {
+    static final int MAX_BATCH_COUNT = 5;
+    static final SequenceCheck NEXT = new SequenceCheck.Next();
+    static final SequenceCheck GAP = new SequenceCheck.Gap();
+
+    private static final SequenceCheck STALE_EPOCH = new SequenceCheck.StaleEpoch();
+    private static final int HALF_SEQUENCE_RANGE = 1 << 30;
+
+    private final long producerId;
+    private final Deque<Batch> batches = new ArrayDeque<>(MAX_BATCH_COUNT + 1);
+    private short epoch;
+
+    /** Whether the sequence has reached its maximum in this epoch, so that a higher sequence can be an older one. */
+    private boolean wrapped;
+
+    private record Batch(int firstSequence, int recordCount, long baseOffset) {
+        int getLastSequence() {
+            return addToSequence(firstSequence, recordCount - 1);
+        }
+    }
+
+    ProducerEntry(long producerId) {
+        this.producerId = producerId;
+    }
+
+    /** Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
+    static int addToSequence(int sequence, int increment) {
+        return (sequence + increment) & Integer.MAX_VALUE;
+    }
+
+    /** Packs an epoch and a sequence into a non-negative value. */
+    static long packState(short epoch, int sequence) {
+        return (long) Short.toUnsignedInt(epoch) << 32 | Integer.toUnsignedLong(sequence);
+    }
+
+    /** Classifies the first batch of a producer that the log has never seen. */
+    static SequenceCheck checkFirstBatch(int firstSequence) {
+        return firstSequence == 0 ? NEXT : GAP;
+    }
+
+    /** Classifies a batch by the packed epoch and last sequence alone, or returns null if it may be a retry. */
+    static @Nullable SequenceCheck checkAgainstLastSequence(
+            long state, short epoch, int firstSequence, int recordCount) {
+        short lastEpoch = (short) (state >>> 32);
+        int lastSequence = (int) state;
+        if (epoch != lastEpoch) {
+            return epoch < lastEpoch ? STALE_EPOCH : checkFirstBatch(firstSequence);
+        }
+        if (firstSequence == addToSequence(lastSequence, 1)) {
+            return NEXT;
+        }
+        return isAtOrBefore(addToSequence(firstSequence, recordCount - 1), lastSequence) ? null : GAP;
+    }
+
+    long getProducerId() {
+        return producerId;
+    }
+
+    boolean isEmpty() {
+        return batches.isEmpty();
+    }
+
+    long getState() {
+        return packState(epoch, batches.getLast().getLastSequence());
+    }
+
+    long getLastBaseOffset() {
+        return batches.getLast().baseOffset();
+    }
+
+    SequenceCheck checkSequence(short batchEpoch, int firstSequence, int recordCount) {
+        if (batches.isEmpty()) {
+            return checkFirstBatch(firstSequence);
+        }
+        SequenceCheck result = checkAgainstLastSequence(getState(), batchEpoch, firstSequence, recordCount);
+        if (result != null) {
+            return result;
+        }
+        if (!wrapped && firstSequence > batches.getLast().getLastSequence()) {
+            return GAP;
+        }
+        int lastSequence = addToSequence(firstSequence, recordCount - 1);
+        for (Batch batch : batches) {
+            if (batch.firstSequence() == firstSequence && batch.recordCount() == recordCount) {
+                return new SequenceCheck.Duplicate(batch.baseOffset());
+            }
+            if (isAtOrBefore(lastSequence, batch.getLastSequence())) {
+                boolean overlaps = isAtOrBefore(batch.firstSequence(), lastSequence);
+                return new SequenceCheck.OldDuplicate(batch.baseOffset() + (overlaps ? batch.recordCount() : 0));
+            }
+        }
+        return GAP;
+    }
+
+    void addBatch(short batchEpoch, int firstSequence, int recordCount, long baseOffset) {
+        if (batchEpoch != epoch) {
+            batches.clear();
+            wrapped = false;
+            epoch = batchEpoch;
+        }
+        wrapped |= (long) firstSequence + recordCount > Integer.MAX_VALUE;
+        if (batches.size() == MAX_BATCH_COUNT) {
+            batches.removeFirst();
+        }
+        batches.add(new Batch(firstSequence, recordCount, baseOffset));
+    }
+
+    /** Adds the effect of {@code later}, which was built from batches that follow this entry's, and returns this. */
+    ProducerEntry addEntry(ProducerEntry later) {
+        later.batches.forEach(
+                batch -> addBatch(later.epoch, batch.firstSequence(), batch.recordCount(), batch.baseOffset()));
+        wrapped |= later.wrapped;
+        return this;
+    }
+
+    void writeTo(WireWriter writer) {
+        writer.writeLong(producerId).writeLong(epoch).writeBoolean(wrapped).writeLong(batches.size());
+        Batch previous = new Batch(0, 0, 0);
+        for (Batch batch : batches) {
+            writer.writeLong(batch.firstSequence() - previous.firstSequence())
+                    .writeLong(batch.recordCount())
+                    .writeLong(batch.baseOffset() - previous.baseOffset());
+            previous = batch;
+        }
+    }
+
+    static ProducerEntry readFrom(WireReader reader) {
+        ProducerEntry entry = new ProducerEntry(reader.readLong());
+        entry.epoch = (short) reader.readInt();
+        entry.wrapped = reader.readBoolean();
+        int batchCount = reader.readIndex(MAX_BATCH_COUNT + 1);
+        if (batchCount == 0) {
+            throw new MalformedDataException("producerId=" + entry.producerId + " has no batches");
+        }
+        Batch batch = new Batch(0, 0, 0);
+        for (int index = 0; index < batchCount; index++) {
+            batch = new Batch(
+                    batch.firstSequence() + reader.readInt(), reader.readInt(), batch.baseOffset() + reader.readLong());
+            entry.batches.add(batch);
+        }
+        return entry;
+    }
+
+    private static boolean isAtOrBefore(int sequence, int reference) {
+        return addToSequence(reference, -sequence) < HALF_SEQUENCE_RANGE;
+    }
+}

@@ -1,0 +1,140 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * R9: saves the suffix of a log durably before it is removed. Readable batches go to one file in wire format; segments
+ * that fail their checksums are kept as they are. Confined to the state thread; the log does not change meanwhile.
+ */
+final class QuarantineWriter {
+    static final String BATCH_FILE_SUFFIX = ".batches";
+    static final int MAGIC = 0x454C5152;
+    static final int HEADER_BYTES = 8;
+
+    private static final Logger LOG = LoggerFactory.getLogger(QuarantineWriter.class);
+    private static final int READ_BYTES = 1 << 20;
+
+    private final StoreContext context;
+    private final LogState log;
+    private final TailCache cache;
+    private final Runnable onSaved;
+    private final String label;
+    private final String path;
+    private long filePosition;
+
+    /** The WAL position makes the file names unique. */
+    QuarantineWriter(StoreContext context, LogState log, TailCache cache, WalWriter wal, Runnable onSaved) {
+        this.context = context;
+        this.log = log;
+        this.cache = cache;
+        this.onSaved = onSaved;
+        label = context.loop().getWallClockMs() + "-" + wal.getEndAddress();
+        path = DataDirectory.getQuarantinePath(log.getPartitionId() + BATCH_FILE_SUFFIX, label);
+    }
+
+    /** Copies the batches from {@code offset} on. */
+    void saveSuffix(long offset) {
+        if (offset >= log.getLogEndOffset() || log.isDeleted()) {
+            syncFiles();
+            return;
+        }
+        ByteBuffer cached = log.readCached(cache.getView(), offset, log.getLogEndOffset(), READ_BYTES);
+        if (cached != null) {
+            appendBatches(cached);
+            return;
+        }
+        StoredLog storedLog = log.getStoredLog();
+        if (offset < storedLog.start().offset()) {
+            saveSuffix(storedLog.start().offset());
+            return;
+        }
+        context.readInBackground(
+                log.getPartitionId(),
+                reader -> reader.readBatches(log.getPartitionId(), storedLog, offset, Long.MAX_VALUE, READ_BYTES),
+                this::appendBatches,
+                _ -> saveSegments(storedLog.listSegmentsFrom(offset).subList(0, 1), Long.MAX_VALUE));
+    }
+
+    /**
+     * Saves everything from {@code offset} on of a log that is durably marked as damaged. Whole segments are moved,
+     * which needs no space; a crash then leaves a log with the same verified prefix.
+     */
+    void saveDamagedSuffix(long offset) {
+        List<Segment> segments = log.getStoredLog().listSegmentsFrom(offset);
+        if (segments.isEmpty()) {
+            saveSuffix(log.getStoredLog().getEndOffset());
+        } else {
+            saveSegments(segments, offset);
+        }
+    }
+
+    private void saveSegments(List<Segment> segments, long minMovedOffset) {
+        Disk disk = context.disk();
+        context.writeWithRetry(
+                context.threads().getMaintenanceThread(),
+                () -> {
+                    for (Segment segment : segments) {
+                        String source = segment.getPath(log.getPartitionId());
+                        if (!disk.exists(source)) {
+                            continue;
+                        }
+                        if (segment.baseOffset() >= minMovedOffset) {
+                            disk.rename(source, DataDirectory.getQuarantinePath(source, label));
+                        } else {
+                            FileIo.copyFile(disk, source, DataDirectory.getQuarantinePath(source, label));
+                        }
+                    }
+                    return segments.getLast().endOffset();
+                },
+                this::saveSuffix);
+    }
+
+    private void appendBatches(ByteBuffer batches) {
+        long position = Math.max(HEADER_BYTES, filePosition);
+        filePosition = position + batches.remaining();
+        context.writeWithRetry(
+                context.threads().getMaintenanceThread(),
+                () -> {
+                    try (DiskFile file = context.disk().open(path)) {
+                        if (position == HEADER_BYTES) {
+                            file.write(
+                                    ByteBuffer.allocate(HEADER_BYTES)
+                                            .putInt(MAGIC)
+                                            .putInt(FileIo.FORMAT_VERSION)
+                                            .flip(),
+                                    0);
+                        }
+                        file.write(batches.duplicate(), position);
+                    }
+                    return BatchHeader.findEndOffset(batches);
+                },
+                this::saveSuffix);
+    }
+
+    private void syncFiles() {
+        boolean hasBatchFile = filePosition > 0;
+        context.writeWithRetry(
+                context.threads().getMaintenanceThread(),
+                () -> {
+                    if (hasBatchFile) {
+                        FileIo.syncPath(context.disk(), path);
+                    }
+                    FileIo.syncDirectory(context.disk(), DataDirectory.QUARANTINE);
+                    return label;
+                },
+                _ -> {
+                    LOG.warn(
+                            "Saved the removed records of partition={} as files={}/{}.*",
+                            log.getPartitionId(),
+                            DataDirectory.QUARANTINE,
+                            label);
+                    context.metrics().quarantines.increment();
+                    onSaved.run();
+                });
+    }
+}

@@ -1,0 +1,162 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.codec.WireReader;
+import io.epochlog.runtime.codec.WireWriter;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The format of a segment's index: for each chunk its position, offsets and largest timestamp, and the producer fields
+ * of its batches. The index is a function of the segment, so it is never synced. Its checksums form a chain whose end is
+ * in the checkpoint, which exposes a stale entry as well as a lost one.
+ */
+final class SegmentIndex {
+    private static final int MAGIC = 0x454C4958;
+    private static final int FILE_HEADER_BYTES = 8;
+    private static final int ENTRY_HEADER_BYTES = 4;
+
+    private SegmentIndex() {}
+
+    /** One chunk. */
+    record Entry(
+            int position,
+            int batchBytes,
+            long baseOffset,
+            long endOffset,
+            long maxTimestampMs,
+            ByteBuffer producerFields) {
+        private static final ByteBuffer NO_FIELDS = ByteBuffer.allocate(0);
+
+        int getEndPosition() {
+            return position + SegmentChunks.getChunkSize(batchBytes);
+        }
+
+        Entry dropProducerFields() {
+            return new Entry(position, batchBytes, baseOffset, endOffset, maxTimestampMs, NO_FIELDS);
+        }
+
+        void visitProducerBatches(ProducerBatchVisitor visitor) {
+            WireReader reader = new WireReader(producerFields);
+            while (reader.hasRemaining()) {
+                visitor.visitBatch(
+                        reader.readLong(),
+                        (short) reader.readInt(),
+                        reader.readInt(),
+                        reader.readInt(),
+                        baseOffset + reader.readLong());
+            }
+        }
+    }
+
+    /** Receives the batches that have a producer ID, in log order. */
+    interface ProducerBatchVisitor {
+        void visitBatch(long producerId, short producerEpoch, int firstSequence, int recordCount, long baseOffset);
+    }
+
+    /** Encodes consecutive entries. */
+    static final class Builder {
+        private final List<ByteBuffer> parts = new ArrayList<>();
+        private final IndexCursor start;
+        private IndexCursor end;
+
+        Builder(IndexCursor start) {
+            this.start = start;
+            end = start;
+            if (start.position() == 0) {
+                addPart(
+                        ByteBuffer.allocate(FILE_HEADER_BYTES)
+                                .putInt(MAGIC)
+                                .putInt(FileIo.FORMAT_VERSION)
+                                .flip(),
+                        0);
+            }
+        }
+
+        /** Returns the cursor after {@code entry}. */
+        IndexCursor addEntry(Entry entry) {
+            ByteBuffer body = new WireWriter(64 + entry.producerFields().remaining())
+                    .writeLong(entry.position())
+                    .writeLong(entry.batchBytes())
+                    .writeLong(entry.baseOffset())
+                    .writeLong(entry.endOffset())
+                    .writeLong(entry.maxTimestampMs())
+                    .writeBytes(entry.producerFields())
+                    .toBuffer();
+            addPart(ByteBuffer.allocate(ENTRY_HEADER_BYTES).putInt(0, body.remaining()), end.checksum());
+            addPart(body, FileIo.computeChecksum(end.checksum(), body));
+            return end;
+        }
+
+        void writeFile(Disk disk, String path) throws IOException {
+            ByteBuffer content = ByteBuffer.allocate(end.position() - start.position());
+            parts.forEach(part -> content.put(part.duplicate()));
+            try (DiskFile file = disk.open(path)) {
+                file.write(content.flip(), start.position());
+            }
+        }
+
+        private void addPart(ByteBuffer part, int checksum) {
+            parts.add(part);
+            end = new IndexCursor(end.position() + part.remaining(), checksum);
+        }
+    }
+
+    /** Returns the entry of the chunk at {@code chunkPosition} that holds {@code batches}, which start at index 0. */
+    static Entry describeChunk(int chunkPosition, ByteBuffer batches) {
+        WireWriter fields = new WireWriter(64 + batches.limit() / 64);
+        long baseOffset = BatchHeader.getBaseOffset(batches, 0);
+        long endOffset = baseOffset;
+        long maxTimestampMs = Long.MIN_VALUE;
+        for (int position = 0; position < batches.limit(); position += BatchHeader.getBatchSize(batches, position)) {
+            if (BatchHeader.getProducerId(batches, position) >= 0) {
+                fields.writeLong(BatchHeader.getProducerId(batches, position))
+                        .writeLong(BatchHeader.getProducerEpoch(batches, position))
+                        .writeLong(BatchHeader.getFirstSequence(batches, position))
+                        .writeLong(BatchHeader.getOffsetCount(batches, position))
+                        .writeLong(BatchHeader.getBaseOffset(batches, position) - baseOffset);
+            }
+            endOffset = BatchHeader.getEndOffset(batches, position);
+            maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getMaxTimestampMs(batches, position));
+        }
+        return new Entry(chunkPosition, batches.limit(), baseOffset, endOffset, maxTimestampMs, fields.toBuffer());
+    }
+
+    /** Parses {@code content}, the bytes of an index file from {@code start} to {@code end}. */
+    static List<Entry> parseEntries(ByteBuffer content, IndexCursor start, IndexCursor end)
+            throws DamagedDataException {
+        if (start.position() == 0
+                && (content.remaining() < FILE_HEADER_BYTES
+                        || content.getInt() != MAGIC
+                        || content.getInt() != FileIo.FORMAT_VERSION)) {
+            throw new DamagedDataException("the index has no valid header");
+        }
+        List<ByteBuffer> bodies = new ArrayList<>();
+        int checksum = start.checksum();
+        while (content.remaining() >= ENTRY_HEADER_BYTES) {
+            int length = content.getInt();
+            if (length <= 0 || length > content.remaining()) {
+                throw new DamagedDataException("an index entry has length=" + length);
+            }
+            bodies.add(content.slice(content.position(), length));
+            content.position(content.position() + length);
+            checksum = FileIo.computeChecksum(checksum, bodies.getLast());
+        }
+        if (!end.equals(new IndexCursor(start.position() + content.position(), checksum))) {
+            throw new DamagedDataException("the index does not end at cursor=" + end);
+        }
+        return bodies.stream()
+                .map(WireReader::new)
+                .map(body -> new Entry(
+                        body.readInt(),
+                        body.readInt(),
+                        body.readLong(),
+                        body.readLong(),
+                        body.readLong(),
+                        body.readBytes()))
+                .toList();
+    }
+}

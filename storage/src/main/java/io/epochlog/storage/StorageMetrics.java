@@ -1,0 +1,40 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.Metrics;
+
+/** The store's counters and histograms. Thread-safe. */
+final class StorageMetrics {
+    final Metrics.Histogram walCommitDuration;
+    final Metrics.Histogram checkpointDuration;
+    final Metrics.Counter walBytes;
+    final Metrics.Counter checkpoints;
+    final Metrics.Counter failedWrites;
+    final Metrics.Counter segmentReads;
+    final Metrics.Counter segmentTruncations;
+    final Metrics.Counter indexRebuilds;
+    final Metrics.Counter producerLoads;
+    final Metrics.Counter producerTableLoads;
+    final Metrics.Counter deletedFiles;
+    final Metrics.Counter quarantines;
+    final Metrics.Counter damageDetections;
+    final Metrics.Counter historyRepairs;
+
+    StorageMetrics(Metrics metrics) {
+        walCommitDuration = metrics.createHistogram("storage_wal_commit_seconds", "Time to write and sync a WAL frame");
+        checkpointDuration = metrics.createHistogram("storage_checkpoint_seconds", "Time to complete a checkpoint");
+        walBytes = metrics.createCounter("storage_wal_bytes_total", "Bytes written to the WAL, with padding");
+        checkpoints = metrics.createCounter("storage_checkpoints_total", "Completed checkpoints");
+        failedWrites = metrics.createCounter("storage_failed_writes_total", "Writes that failed and were retried");
+        segmentReads = metrics.createCounter("storage_segment_reads_total", "Reads that missed the tail cache");
+        segmentTruncations =
+                metrics.createCounter("storage_segment_truncations_total", "Truncations that cut a segment");
+        indexRebuilds = metrics.createCounter("storage_index_rebuilds_total", "Indexes rebuilt from their segments");
+        producerLoads = metrics.createCounter("storage_producer_loads_total", "Producer entries read from disk");
+        producerTableLoads =
+                metrics.createCounter("storage_producer_table_loads_total", "Producer tables built from disk");
+        deletedFiles = metrics.createCounter("storage_deleted_files_total", "Files deleted after a checkpoint");
+        quarantines = metrics.createCounter("storage_quarantines_total", "Log suffixes saved to quarantine");
+        damageDetections = metrics.createCounter("storage_damage_detections_total", "Detections of lost synced data");
+        historyRepairs = metrics.createCounter("storage_history_repairs_total", "Epoch histories repaired at start-up");
+    }
+}

@@ -1,0 +1,121 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.disk.Disk;
+
+/**
+ * Sizes and intervals of a {@link WalLogStore}. Any of them may change between restarts.
+ *
+ * @param cacheBytes capacity of the tail cache, which is allocated as it fills; also bounds the WAL to replay
+ * @param cacheBlockBytes allocation unit of the tail cache and largest single write, a power of two
+ * @param checkpointIntervalBytes WAL bytes between checkpoints, at most half of {@code cacheBytes}
+ * @param checkpointDelayMs delay of the checkpoint that frees files after retention or deletion
+ * @param walFileBytes capacity of the largest WAL file; the first files are smaller
+ * @param walBacklogBytes unsynced WAL bytes above which the store is backlogged
+ * @param commitIntervalNanos interval of group commits under load
+ * @param segmentBytes size at which a new segment is started
+ * @param chunkBytes segment bytes per checksum and index entry
+ * @param maxResidentProducers producer entries in memory, over all logs
+ * @param producerSnapshotIntervalBatches batches of one log between its producer snapshots
+ * @param diskReserveBytes free space below which the disk counts as full; capped at an eighth of the disk
+ * @param retryDelayMs delay before a failed write is retried, and interval of space checks while the disk is full
+ */
+public record StorageSettings(
+        long cacheBytes,
+        int cacheBlockBytes,
+        long checkpointIntervalBytes,
+        long checkpointDelayMs,
+        int walFileBytes,
+        long walBacklogBytes,
+        long commitIntervalNanos,
+        int segmentBytes,
+        int chunkBytes,
+        int writerThreadCount,
+        int readerThreadCount,
+        int maxResidentProducers,
+        int producerSnapshotIntervalBatches,
+        long diskReserveBytes,
+        long retryDelayMs) {
+    private static final int MIB = 1 << 20;
+
+    public static final StorageSettings DEFAULTS = new StorageSettings(
+            256L * MIB,
+            2 * MIB,
+            128L * MIB,
+            5_000,
+            16 * MIB,
+            32L * MIB,
+            3_000_000,
+            64 * MIB,
+            128 * 1024,
+            4,
+            2,
+            6_500_000,
+            8_192,
+            1024L * MIB,
+            250);
+
+    /** Sizes with which a few dozen writes reach checkpoints, eviction, new segments and spilled producers. */
+    public static final StorageSettings TINY = new StorageSettings(
+            64 * 1024,
+            8 * 1024,
+            32 * 1024,
+            200,
+            32 * 1024,
+            32 * 1024,
+            3_000_000,
+            16 * 1024,
+            1024,
+            2,
+            1,
+            4,
+            8,
+            256 * 1024,
+            50);
+
+    public StorageSettings {
+        checkRange("cacheBlockBytes", cacheBlockBytes, Disk.BLOCK_SIZE, 64 * MIB);
+        checkRange("cacheBytes", cacheBytes, 2L * cacheBlockBytes, Long.MAX_VALUE);
+        checkRange("checkpointIntervalBytes", checkpointIntervalBytes, 1, cacheBytes / 2);
+        checkRange("checkpointDelayMs", checkpointDelayMs, 0, Integer.MAX_VALUE);
+        checkRange("walFileBytes", walFileBytes, Disk.BLOCK_SIZE, 1024 * MIB);
+        checkRange("walBacklogBytes", walBacklogBytes, 1, 1024 * MIB);
+        checkRange("commitIntervalNanos", commitIntervalNanos, 0, 1_000_000_000);
+        checkRange("segmentBytes", segmentBytes, 1, 1024 * MIB);
+        checkRange("chunkBytes", chunkBytes, 1, 16 * MIB);
+        checkRange("writerThreadCount", writerThreadCount, 1, 64);
+        checkRange("readerThreadCount", readerThreadCount, 1, 64);
+        checkRange("maxResidentProducers", maxResidentProducers, 1, Integer.MAX_VALUE);
+        checkRange("producerSnapshotIntervalBatches", producerSnapshotIntervalBatches, 1, MIB);
+        checkRange("diskReserveBytes", diskReserveBytes, 0, Long.MAX_VALUE);
+        checkRange("retryDelayMs", retryDelayMs, 1, Integer.MAX_VALUE);
+        if (Integer.bitCount(cacheBlockBytes) != 1) {
+            throw new IllegalArgumentException("cacheBlockBytes=" + cacheBlockBytes + " is not a power of two");
+        }
+    }
+
+    /** Returns a copy with another cache size, and a checkpoint interval of half that size. */
+    public StorageSettings withCacheBytes(long sizeBytes) {
+        return new StorageSettings(
+                sizeBytes,
+                cacheBlockBytes,
+                sizeBytes / 2,
+                checkpointDelayMs,
+                walFileBytes,
+                walBacklogBytes,
+                commitIntervalNanos,
+                segmentBytes,
+                chunkBytes,
+                writerThreadCount,
+                readerThreadCount,
+                maxResidentProducers,
+                producerSnapshotIntervalBatches,
+                diskReserveBytes,
+                retryDelayMs);
+    }
+
+    private static void checkRange(String name, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(name + "=" + value + " is outside [" + minimum + ", " + maximum + "]");
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the parts of a running store share, and their way to run disk work. Call its methods on the state thread. */
+record StoreContext(EventLoop loop, Disk disk, StorageSettings settings, DiskThreads threads, StorageMetrics metrics) {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreContext.class);
+    private static final int ATTEMPTS_PER_WARNING = 100;
+
+    /** Disk work that can be repeated after a failure. */
+    interface WriteTask<T> {
+        T run() throws IOException;
+    }
+
+    /** Disk work that reads segments. */
+    interface ReadTask<T> {
+        T run(SegmentReader reader) throws DamagedDataException;
+    }
+
+    /** Runs {@code task} on {@code thread} until it succeeds, as it does once a full disk has space again. */
+    <T> void writeWithRetry(EventLoop thread, WriteTask<T> task, Consumer<T> onSuccess) {
+        thread.execute(() -> attemptWrite(thread, task, onSuccess, 0));
+    }
+
+    /** Runs {@code task} on the partition's reader thread, and then one of the callbacks on the state thread. */
+    <T> void readInBackground(
+            PartitionId partitionId, ReadTask<T> task, Consumer<T> onSuccess, Consumer<DamagedDataException> onDamage) {
+        DiskThreads.Worker worker = threads.getReader(partitionId);
+        worker.thread().execute(() -> {
+            try {
+                T result = task.run(worker.segmentReader());
+                loop.execute(() -> onSuccess.accept(result));
+            } catch (DamagedDataException e) {
+                loop.execute(() -> onDamage.accept(e));
+            }
+        });
+    }
+
+    private <T> void attemptWrite(EventLoop thread, WriteTask<T> task, Consumer<T> onSuccess, long attemptCount) {
+        try {
+            T result = task.run();
+            loop.execute(() -> onSuccess.accept(result));
+        } catch (IOException e) {
+            metrics.failedWrites.increment();
+            if (attemptCount % ATTEMPTS_PER_WARNING == 0) {
+                LOG.warn(
+                        "A write to the data directory failed; retrying every {} ms: {}",
+                        settings.retryDelayMs(),
+                        e.toString());
+            }
+            thread.scheduleMs(settings.retryDelayMs(), () -> attemptWrite(thread, task, onSuccess, attemptCount + 1));
+        }
+    }
+}

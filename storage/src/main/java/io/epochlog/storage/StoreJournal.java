@@ -1,0 +1,127 @@
+package io.epochlog.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The way to change a running store: each change goes to the WAL and to the {@link StoreState} in one step. Confined to
+ * the state thread.
+ */
+final class StoreJournal {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreJournal.class);
+
+    private final StoreContext context;
+    private final StoreState state;
+    private final TailCache cache;
+    private final WalWriter wal;
+    private final Checkpointer checkpointer;
+    private final DiskSpaceMonitor diskSpace;
+    private @Nullable StorageListener listener;
+    private long metadataIndex;
+
+    StoreJournal(StoreContext context, DirectoryIdentity identity, StoreLoader loader) throws IOException {
+        this.context = context;
+        state = loader.getState();
+        cache = loader.getCache();
+        diskSpace = new DiskSpaceMonitor(context);
+        WalFileSet files = new WalFileSet(
+                context.disk(),
+                context.settings(),
+                context.threads(),
+                loader.getWalReader().getFiles(),
+                cache.getCheckpointedAddress());
+        files.rewriteTail(
+                cache.getView(),
+                loader.getWalReader().getLastFrameAddress(),
+                loader.getWalEnd().address());
+        wal = new WalWriter(
+                context, cache, files, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
+        checkpointer = new Checkpointer(context, loader, wal, this::reportDamage);
+    }
+
+    StoreState getState() {
+        return state;
+    }
+
+    TailCache getCache() {
+        return cache;
+    }
+
+    WalWriter getWal() {
+        return wal;
+    }
+
+    Checkpointer getCheckpointer() {
+        return checkpointer;
+    }
+
+    DiskSpaceMonitor getDiskSpace() {
+        return diskSpace;
+    }
+
+    void setListener(StorageListener listener) {
+        this.listener = listener;
+    }
+
+    /** The index reaches the WAL only with the next change, so that an idle broker writes nothing. */
+    void recordMetadataIndex(long index) {
+        metadataIndex = Math.max(metadataIndex, index);
+    }
+
+    void applyEntry(WalEntry entry) {
+        writeMetadataIndex();
+        state.applyEntry(entry);
+        wal.appendEntry(entry);
+    }
+
+    void appendBatches(LogState log, ByteBuffer batches) {
+        writeMetadataIndex();
+        long nowMs = context.loop().getWallClockMs();
+        long address =
+                wal.appendBatches(log.getPartitionId(), log.getHighWatermark(), nowMs, batches) - batches.position();
+        for (int position = batches.position();
+                position < batches.limit();
+                position += BatchHeader.getBatchSize(batches, position)) {
+            log.getCachedBatches().addBatch(batches, position, address + position, nowMs);
+        }
+        state.markDirty(log);
+    }
+
+    /** R2: notes the damage durably and tells the listener. Nothing is discarded before the next incarnation. */
+    void reportDamage(LogState log, DamagedDataException damage) {
+        if (log.isDeleted() || state.isDamaged(log.getPartitionId())) {
+            return;
+        }
+        LOG.error("Damaged data in partition={}: {}", log.getPartitionId(), damage.getMessage());
+        context.metrics().damageDetections.increment();
+        applyEntry(new WalEntry.MarkDamaged(log.getPartitionId()));
+        wal.awaitDurable(() -> {
+            if (listener != null) {
+                listener.handleDamage();
+            }
+        });
+    }
+
+    void reportDurablePosition(PartitionLog log) {
+        if (listener != null) {
+            listener.handleDurablePosition(log);
+        }
+    }
+
+    private void writeMetadataIndex() {
+        if (metadataIndex > state.getMetadataIndex()) {
+            WalEntry entry = new WalEntry.RecordMetadataIndex(metadataIndex);
+            state.applyEntry(entry);
+            wal.appendEntry(entry);
+        }
+    }
+
+    private void handleFrameDurable() {
+        checkpointer.startCheckpointIfDue();
+        diskSpace.handleWalProgress(wal.getEndAddress());
+        cache.prepareSpareBlock(context.threads().getMaintenanceThread(), context.loop());
+    }
+}

@@ -1,0 +1,163 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rebuilds the state of a store from its checkpoint and WAL, and finds damage. Blocks, and never modifies a file. */
+final class StoreLoader implements WalFrames.EntryHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreLoader.class);
+
+    private final ByteBuffer batchHeader = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
+    private final Set<PartitionId> repairedPartitions = new TreeSet<>();
+    private final Checkpoint checkpoint;
+    private final StoreState state;
+    private final TailCache cache;
+    private final WalReader walReader;
+    private final WalCursor walEnd;
+    private final boolean unattributedDamage;
+
+    StoreLoader(Disk disk, DirectoryIdentity identity, StorageSettings settings) throws IOException {
+        Checkpoint storedCheckpoint = readCheckpoint(disk);
+        checkpoint = repairHistories(storedCheckpoint != null ? storedCheckpoint : Checkpoint.EMPTY);
+        state = new StoreState(checkpoint);
+        List.copyOf(repairedPartitions).forEach(this::recordRepair);
+        cache = new TailCache(disk, settings, checkpoint.walCursor().address());
+        walReader = new WalReader(disk, identity.getChecksumSalt(), cache);
+        walEnd = walReader.readFrames(checkpoint.walCursor(), this);
+        unattributedDamage = storedCheckpoint == null || walReader.detectDamage(walEnd);
+        if (unattributedDamage) {
+            state.markAllPartitionsDamaged();
+        }
+        for (LogState log : state.getLogs()) {
+            checkFiles(disk, log);
+        }
+    }
+
+    Checkpoint getCheckpoint() {
+        return checkpoint;
+    }
+
+    StoreState getState() {
+        return state;
+    }
+
+    TailCache getCache() {
+        return cache;
+    }
+
+    WalReader getWalReader() {
+        return walReader;
+    }
+
+    WalCursor getWalEnd() {
+        return walEnd;
+    }
+
+    /** Returns whether the checkpoint or synced WAL frames were found lost, so that the state is an earlier one. */
+    boolean hasUnattributedDamage() {
+        return unattributedDamage;
+    }
+
+    int getRepairCount() {
+        return repairedPartitions.size();
+    }
+
+    @Override
+    public void handleAppend(
+            PartitionId partitionId, long highWatermark, long appendTimeMs, long address, long endAddress) {
+        LogState log = state.getLogForUpdate(partitionId);
+        for (long batchAddress = address; batchAddress < endAddress; ) {
+            long remainingBytes = endAddress - batchAddress;
+            cache.getView()
+                    .readBytes(batchAddress, batchHeader, 0, (int) Math.min(remainingBytes, BatchHeader.SIZE_BYTES));
+            int sizeBytes = BatchHeader.getBatchSize(batchHeader, 0);
+            long baseOffset = BatchHeader.getBaseOffset(batchHeader, 0);
+            if (sizeBytes < BatchHeader.SIZE_BYTES
+                    || sizeBytes > remainingBytes
+                    || baseOffset != log.getLogEndOffset()) {
+                throw new MalformedDataException("a batch with baseOffset=" + baseOffset + " and sizeBytes=" + sizeBytes
+                        + " does not continue partition=" + partitionId + " at logEndOffset=" + log.getLogEndOffset());
+            }
+            if (HistoryRepair.reconcileWithBatch(
+                    log.getHistory(), BatchHeader.getLeaderEpoch(batchHeader, 0), baseOffset)) {
+                recordRepair(partitionId);
+            }
+            log.getCachedBatches().addBatch(batchHeader, 0, batchAddress, appendTimeMs);
+            batchAddress += sizeBytes;
+        }
+        log.advanceHighWatermark(highWatermark);
+    }
+
+    @Override
+    public void handleEntry(WalEntry entry) {
+        state.applyEntry(entry);
+    }
+
+    private static @Nullable Checkpoint readCheckpoint(Disk disk) throws IOException {
+        try {
+            return Checkpoint.FORMAT.readFile(disk, DataDirectory.CHECKPOINT);
+        } catch (DamagedDataException e) {
+            LOG.error("Damaged checkpoint: {}", e.getMessage());
+            return null;
+        }
+    }
+
+    private Checkpoint repairHistories(Checkpoint original) {
+        List<LogImage> images = new ArrayList<>();
+        for (LogImage image : original.logs()) {
+            List<EpochEntry> history = HistoryRepair.reconcileHistory(image.history(), image.storedLog());
+            if (!history.equals(image.history())) {
+                repairedPartitions.add(image.partitionId());
+            }
+            images.add(new LogImage(
+                    image.partitionId(), image.logStartOffset(), image.highWatermark(), history, image.storedLog()));
+        }
+        return new Checkpoint(
+                original.number(),
+                original.walCursor(),
+                original.metadataIndex(),
+                original.allPartitionsDamaged(),
+                original.damagedPartitions(),
+                images);
+    }
+
+    /** A repair cannot restore lost empty epochs, so the replica is reported as damaged (R8). */
+    private void recordRepair(PartitionId partitionId) {
+        LOG.warn("Repaired the epoch history of partition={} from its batch headers", partitionId);
+        repairedPartitions.add(partitionId);
+        state.applyEntry(new WalEntry.MarkDamaged(partitionId));
+    }
+
+    private void checkFiles(Disk disk, LogState log) throws IOException {
+        PartitionId partitionId = log.getPartitionId();
+        for (Segment segment : log.getStoredLog().segments()) {
+            checkFileSize(
+                    disk, partitionId, segment.getPath(partitionId), segment.truncated() ? 1 : segment.sizeBytes());
+        }
+        ProducerSnapshot snapshot = log.getStoredLog().startProducers();
+        if (snapshot.hasFile()) {
+            checkFileSize(
+                    disk,
+                    partitionId,
+                    snapshot.getPath(partitionId),
+                    (long) snapshot.blockCount() * ProducerBlocks.BLOCK_BYTES);
+        }
+    }
+
+    private void checkFileSize(Disk disk, PartitionId partitionId, String path, long expectedBytes) throws IOException {
+        if (FileIo.getFileSize(disk, path) < expectedBytes) {
+            LOG.error("Damaged log: path={} is missing or shorter than expectedBytes={}", path, expectedBytes);
+            state.applyEntry(new WalEntry.MarkDamaged(partitionId));
+        }
+    }
+}

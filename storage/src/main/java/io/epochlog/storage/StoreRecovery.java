@@ -1,0 +1,83 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Brings a data directory into a state from which the store can continue. Blocks; any step can be repeated. */
+final class StoreRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
+
+    private StoreRecovery() {}
+
+    static StoreLoader recoverStore(StoreContext context, DirectoryIdentity identity) throws IOException {
+        Disk disk = context.disk();
+        StoreLoader loader = new StoreLoader(disk, identity, context.settings());
+        context.metrics().historyRepairs.add(loader.getRepairCount());
+        if (loader.hasUnattributedDamage()) {
+            context.metrics().damageDetections.increment();
+            restartWal(context, loader);
+            loader = new StoreLoader(disk, identity, context.settings());
+        }
+
+        for (String name : disk.listDirectory(DataDirectory.WAL)) {
+            if (name.endsWith(DataDirectory.TEMPORARY_SUFFIX)) {
+                disk.delete(DataDirectory.WAL + "/" + name);
+            }
+        }
+        for (String path : DataDirectory.listUnusedFiles(disk, loader.getCheckpoint(), Long.MAX_VALUE)) {
+            disk.delete(path);
+        }
+        return loader;
+    }
+
+    /**
+     * Quarantines what cannot be replayed, checkpoints the verified state together with the damage, and continues the WAL
+     * at an address above all existing frames, so that none of them ever validates.
+     */
+    private static void restartWal(StoreContext context, StoreLoader loader) throws IOException {
+        Disk disk = context.disk();
+        WalCursor end = loader.getWalEnd();
+        LOG.error(
+                "Synced data after WAL sequence={} is lost. The broker continues from there and repairs its replicas"
+                        + " from their leaders; the unusable files are in directory={}",
+                end.sequence(),
+                DataDirectory.QUARANTINE);
+        String label = "recovery-" + context.loop().getWallClockMs();
+        List<String> unidentifiedPaths = loader.getWalReader().getUnidentifiedPaths();
+        List<String> copiedPaths = new ArrayList<>(unidentifiedPaths);
+        long restartAddress = end.address();
+        for (WalFile file : loader.getWalReader().getFiles()) {
+            if (file.getEndAddress() > end.address()) {
+                copiedPaths.add(file.getPath());
+                restartAddress = file.getEndAddress();
+            }
+        }
+        for (String path : copiedPaths) {
+            FileIo.copyFile(disk, path, DataDirectory.getQuarantinePath(path, label));
+        }
+        for (String path : DataDirectory.listUnusedFiles(disk, loader.getCheckpoint(), Long.MAX_VALUE)) {
+            disk.rename(path, DataDirectory.getQuarantinePath(path, label));
+        }
+        FileIo.syncDirectory(disk, DataDirectory.QUARANTINE);
+        FileIo.syncDirectory(disk, DataDirectory.LOGS);
+
+        CheckpointJob job = new CheckpointJob(
+                context,
+                loader.getCheckpoint(),
+                loader.getState(),
+                loader.getCache().getView());
+        job.writeLogs(context.threads().getMaintenanceWorker(), 0, 1);
+        job.syncLogs(0, 1);
+        boolean hasWalFiles = !loader.getWalReader().getFiles().isEmpty();
+        job.commitCheckpoint(
+                new WalCursor(restartAddress, hasWalFiles ? end.sequence() : 0, end.checksum(), end.incarnation()));
+        for (String path : unidentifiedPaths) {
+            disk.delete(path);
+        }
+        FileIo.syncDirectory(disk, DataDirectory.WAL);
+    }
+}

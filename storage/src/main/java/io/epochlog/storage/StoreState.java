@@ -1,0 +1,126 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.PartitionId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a checkpoint and the WAL after it describe, and the effect of each WAL entry on it. Confined to the
+ * state thread.
+ */
+final class StoreState {
+    private final Map<PartitionId, LogState> logs = new LinkedHashMap<>();
+    private final Set<PartitionId> damagedPartitions = new TreeSet<>();
+    private List<LogState> dirtyLogs = new ArrayList<>();
+    private long metadataIndex;
+    private boolean allPartitionsDamaged;
+
+    StoreState(Checkpoint checkpoint) {
+        checkpoint.logs().forEach(image -> logs.put(image.partitionId(), new LogState(image)));
+        metadataIndex = checkpoint.metadataIndex();
+        allPartitionsDamaged = checkpoint.allPartitionsDamaged();
+        damagedPartitions.addAll(checkpoint.damagedPartitions());
+    }
+
+    Collection<LogState> getLogs() {
+        return logs.values();
+    }
+
+    int getLogCount() {
+        return logs.size();
+    }
+
+    @Nullable
+    LogState findLog(PartitionId partitionId) {
+        return logs.get(partitionId);
+    }
+
+    /** Returns the log and marks it dirty. */
+    LogState getLogForUpdate(PartitionId partitionId) {
+        LogState log = logs.computeIfAbsent(
+                partitionId,
+                id -> new LogState(new LogImage(id, 0, 0, List.of(), StoredLog.createFrom(LogSnapshot.EMPTY))));
+        markDirty(log);
+        return log;
+    }
+
+    long getMetadataIndex() {
+        return metadataIndex;
+    }
+
+    boolean areAllPartitionsDamaged() {
+        return allPartitionsDamaged;
+    }
+
+    boolean isDamaged(PartitionId partitionId) {
+        return damagedPartitions.contains(partitionId);
+    }
+
+    List<PartitionId> listDamagedPartitions() {
+        return List.copyOf(damagedPartitions);
+    }
+
+    DiskReport createDiskReport(DirectoryIdentity identity, WalCursor durableCursor) {
+        return new DiskReport(
+                identity.clusterId(),
+                identity.directoryId(),
+                durableCursor.toPosition(),
+                metadataIndex,
+                allPartitionsDamaged,
+                listDamagedPartitions());
+    }
+
+    void markAllPartitionsDamaged() {
+        allPartitionsDamaged = true;
+    }
+
+    void markDirty(LogState log) {
+        if (log.markDirty()) {
+            dirtyLogs.add(log);
+        }
+    }
+
+    /** Returns the logs that changed since the last call. A deleted log precedes a new one of the same partition. */
+    List<LogState> takeDirtyLogs() {
+        List<LogState> result = dirtyLogs;
+        dirtyLogs = new ArrayList<>();
+        return result;
+    }
+
+    void applyEntry(WalEntry entry) {
+        switch (entry) {
+            case WalEntry.StartEpoch start -> {
+                LogState log = getLogForUpdate(start.partitionId());
+                log.getHistory().addEntry(new EpochEntry(start.epoch(), log.getLogEndOffset()));
+                log.advanceHighWatermark(start.highWatermark());
+            }
+            case WalEntry.Truncate truncate ->
+                getLogForUpdate(truncate.partitionId()).truncateTo(truncate.position());
+            case WalEntry.AdvanceLogStart advance -> {
+                LogState log = getLogForUpdate(advance.partitionId());
+                log.advanceHighWatermark(advance.highWatermark());
+                log.advanceLogStart(advance.offset());
+            }
+            case WalEntry.InstallSnapshot install ->
+                getLogForUpdate(install.partitionId()).installSnapshot(install.snapshot());
+            case WalEntry.DeleteLog delete -> {
+                getLogForUpdate(delete.partitionId()).markDeleted();
+                logs.remove(delete.partitionId());
+                damagedPartitions.remove(delete.partitionId());
+            }
+            case WalEntry.RecordMetadataIndex record -> metadataIndex = record.metadataIndex();
+            case WalEntry.MarkDamaged mark -> damagedPartitions.add(mark.partitionId());
+            case WalEntry.BeginIncarnation begin -> {
+                allPartitionsDamaged &= !begin.allPartitionsReported();
+                begin.reportedPartitions().forEach(damagedPartitions::remove);
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The part of a log that is in files, committed or not. Immutable, so any thread can read through it while the log
+ * changes. Truncation changes only this description and never a file.
+ *
+ * @param start the start of the first segment
+ * @param segments consecutive, none empty
+ * @param batchEpochs where the leader epoch in the stored batch headers changes, for {@link HistoryRepair}
+ * @param startProducers the producer state as of {@code start}, which cannot be recomputed
+ * @param recentProducers the producer state as of a later offset or the same, which only saves work
+ * @param recentBatchCount approximately the number of batches after {@code recentProducers}
+ */
+public record StoredLog(
+        RetentionMark start,
+        List<Segment> segments,
+        List<EpochEntry> batchEpochs,
+        ProducerSnapshot startProducers,
+        ProducerSnapshot recentProducers,
+        long recentBatchCount) {
+    static StoredLog createFrom(LogSnapshot snapshot) {
+        ProducerSnapshot producers = ProducerSnapshot.createInMemory(snapshot.offset(), snapshot.producerState());
+        return new StoredLog(new RetentionMark(snapshot.offset(), 0, 0), List.of(), List.of(), producers, producers, 0);
+    }
+
+    RetentionMark getEnd() {
+        return segments.isEmpty() ? start : segments.getLast().marks().getLast();
+    }
+
+    long getEndOffset() {
+        return getEnd().offset();
+    }
+
+    boolean hasProducerState() {
+        return !segments.isEmpty() || startProducers.blockCount() > 0;
+    }
+
+    /** Returns the segments that end after {@code offset}. */
+    List<Segment> listSegmentsFrom(long offset) {
+        int firstIndex =
+                Search.countPrefix(segments.size(), index -> segments.get(index).endOffset() <= offset);
+        return segments.subList(firstIndex, segments.size());
+    }
+
+    /** Returns the last mark of the prefix that satisfies {@code condition}, or the start. */
+    RetentionMark findLastMark(Predicate<RetentionMark> condition) {
+        int count = Search.countPrefix(
+                segments.size(),
+                index -> condition.test(segments.get(index).marks().getFirst()));
+        if (count == 0) {
+            return start;
+        }
+        List<RetentionMark> marks = segments.get(count - 1).marks();
+        return marks.get(Search.countPrefix(marks.size(), index -> condition.test(marks.get(index))) - 1);
+    }
+
+    StoredLog truncateTo(RetentionMark end) {
+        if (end.offset() >= getEndOffset()) {
+            return this;
+        }
+        List<Segment> keptSegments = segments.stream()
+                .filter(segment -> segment.baseOffset() < end.offset())
+                .map(segment -> segment.endOffset() > end.offset() ? segment.truncateTo(end) : segment)
+                .toList();
+        List<EpochEntry> keptEpochs = batchEpochs.stream()
+                .filter(entry -> entry.startOffset() < end.offset())
+                .toList();
+        return recentProducers.offset() <= end.offset()
+                ? new StoredLog(start, keptSegments, keptEpochs, startProducers, recentProducers, recentBatchCount)
+                : new StoredLog(start, keptSegments, keptEpochs, startProducers, startProducers, Integer.MAX_VALUE);
+    }
+
+    List<String> listPaths(PartitionId partitionId) {
+        List<String> paths = new ArrayList<>();
+        for (Segment segment : segments) {
+            paths.add(segment.getPath(partitionId));
+            paths.add(segment.getIndexPath(partitionId));
+        }
+        for (ProducerSnapshot snapshot : List.of(startProducers, recentProducers)) {
+            if (snapshot.hasFile()) {
+                paths.add(snapshot.getPath(partitionId));
+            }
+        }
+        return paths;
+    }
+}

@@ -1,0 +1,42 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.WireTag;
+import java.util.List;
+
+/** A change in the WAL other than an append, which {@link WalFrames} encodes in a fixed layout for speed. */
+public sealed interface WalEntry {
+    /** Adds a history entry at the log end. */
+    @WireTag(1)
+    record StartEpoch(PartitionId partitionId, int epoch, long highWatermark) implements WalEntry {}
+
+    /** Cuts records, history and producer state together (F3). */
+    @WireTag(2)
+    record Truncate(PartitionId partitionId, LogPosition position) implements WalEntry {}
+
+    /** Raises the log start. */
+    @WireTag(3)
+    record AdvanceLogStart(PartitionId partitionId, long offset, long highWatermark) implements WalEntry {}
+
+    /** Replaces a whole log (R11). */
+    @WireTag(4)
+    record InstallSnapshot(PartitionId partitionId, LogSnapshot snapshot) implements WalEntry {}
+
+    /** Removes a log. */
+    @WireTag(5)
+    record DeleteLog(PartitionId partitionId) implements WalEntry {}
+
+    /** Raises the persisted metadata index (R13). */
+    @WireTag(6)
+    record RecordMetadataIndex(long metadataIndex) implements WalEntry {}
+
+    /** Adds a partition to the disk report (R2). */
+    @WireTag(7)
+    record MarkDamaged(PartitionId partitionId) implements WalEntry {}
+
+    /** Starts an incarnation, and clears the damage that its registration named (R2). */
+    @WireTag(8)
+    record BeginIncarnation(long incarnation, boolean allPartitionsReported, List<PartitionId> reportedPartitions)
+            implements WalEntry {}
+}

@@ -1,0 +1,181 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes frames to the WAL files, recycles files below the checkpoint, and preallocates more as the load needs them.
+ * Confined to the WAL thread.
+ *
+ * <p>Invariant: the files in use cover consecutive addresses, and a file's header is durable before any frame in it.
+ */
+final class WalFileSet {
+    private static final Logger LOG = LoggerFactory.getLogger(WalFileSet.class);
+    private static final int FIRST_FILE_DIVISOR = 16;
+
+    private final Disk disk;
+    private final StorageSettings settings;
+    private final DiskThreads threads;
+    private final ByteBuffer headerBlock;
+    private final ByteBuffer zeros;
+    private final Deque<WalFile> usedFiles = new ArrayDeque<>();
+    private final Deque<WalFile> freeFiles = new ArrayDeque<>();
+    private @Nullable WalFile currentFile;
+    private @Nullable DiskFile currentHandle;
+    private int nextFileNumber;
+    private long totalCapacityBytes;
+    private boolean preallocating;
+
+    /** Takes over {@code files}, which are sorted by address. */
+    WalFileSet(
+            Disk disk, StorageSettings settings, DiskThreads threads, List<WalFile> files, long checkpointedAddress) {
+        this.disk = disk;
+        this.settings = settings;
+        this.threads = threads;
+        headerBlock = disk.allocateAligned(Disk.BLOCK_SIZE);
+        zeros = disk.allocateAligned(Math.min(settings.cacheBlockBytes(), 1 << 20));
+        for (WalFile file : files) {
+            usedFiles.add(file);
+            nextFileNumber = Math.max(nextFileNumber, file.number() + 1);
+            totalCapacityBytes += file.capacityBytes();
+        }
+        releaseFilesBelow(checkpointedAddress);
+    }
+
+    /** Writes and syncs a range of {@code view}. After an {@link IOException} the same range can be written again. */
+    void writeDurably(CacheView view, long startAddress, long endAddress) throws IOException {
+        for (long address = startAddress; address < endAddress; ) {
+            WalFile file = findOrAssignFile(address);
+            DiskFile handle = openFile(file);
+            long fileEndAddress = Math.min(endAddress, file.getEndAddress());
+            while (address < fileEndAddress) {
+                ByteBuffer slice = view.getSlice(address, fileEndAddress);
+                int length = slice.remaining();
+                handle.write(slice, file.getFilePosition(address));
+                address += length;
+            }
+            FileIo.syncFile(handle, file.getPath());
+        }
+    }
+
+    /**
+     * Makes the last frame and the last file header durable, at start-up. A killed process can leave them readable but
+     * unsynced, and after a failed fsync another fsync alone would not save them. The bytes do not change.
+     */
+    void rewriteTail(CacheView view, long frameAddress, long endAddress) throws IOException {
+        if (!usedFiles.isEmpty()) {
+            writeHeader(usedFiles.getLast());
+        }
+        writeDurably(view, frameAddress, endAddress);
+    }
+
+    void releaseFilesBelow(long checkpointedAddress) {
+        while (!usedFiles.isEmpty() && usedFiles.getFirst().getEndAddress() <= checkpointedAddress) {
+            freeFiles.add(usedFiles.removeFirst());
+        }
+    }
+
+    private WalFile findOrAssignFile(long address) throws IOException {
+        for (WalFile file : usedFiles.reversed()) {
+            if (file.startAddress() <= address && address < file.getEndAddress()) {
+                return file;
+            }
+        }
+        if (freeFiles.isEmpty()) {
+            addFreeFile(createFile(planFile()));
+        }
+        WalFile freeFile = freeFiles.getFirst();
+        WalFile file = new WalFile(freeFile.number(), address, freeFile.capacityBytes());
+        writeHeader(file);
+        freeFiles.removeFirst();
+        usedFiles.add(file);
+        if (freeFiles.isEmpty() && !preallocating) {
+            preallocateFile();
+        }
+        return file;
+    }
+
+    private void writeHeader(WalFile file) throws IOException {
+        DiskFile handle = openFile(file);
+        handle.write(encodeHeader(file, headerBlock), 0);
+        FileIo.syncFile(handle, file.getPath());
+    }
+
+    private DiskFile openFile(WalFile file) throws IOException {
+        DiskFile handle = currentHandle;
+        if (handle != null && file.equals(currentFile)) {
+            return handle;
+        }
+        currentHandle = null;
+        if (handle != null) {
+            handle.close();
+        }
+        handle = disk.openDirect(file.getPath());
+        currentHandle = handle;
+        currentFile = file;
+        return handle;
+    }
+
+    /** Doubles the total capacity until files reach their full size, so that an idle broker's WAL stays small. */
+    private WalFile planFile() {
+        int capacityBytes = (int) FileIo.alignUp(Math.clamp(
+                totalCapacityBytes,
+                Math.ceilDiv(settings.walFileBytes(), FIRST_FILE_DIVISOR),
+                settings.walFileBytes()));
+        return new WalFile(nextFileNumber++, -capacityBytes, capacityBytes);
+    }
+
+    private void addFreeFile(WalFile file) {
+        freeFiles.add(file);
+        totalCapacityBytes += file.capacityBytes();
+    }
+
+    private void preallocateFile() {
+        preallocating = true;
+        WalFile file = planFile();
+        threads.getMaintenanceThread().execute(() -> {
+            try {
+                createFile(file);
+                threads.getWalThread().execute(() -> addFreeFile(file));
+            } catch (IOException e) {
+                LOG.warn("Cannot preallocate path={}: {}", file.getPath(), e.getMessage());
+            }
+            threads.getWalThread().execute(() -> preallocating = false);
+        });
+    }
+
+    /** Writes every block once, so that later syncs need no file system journal commit. Runs on any thread. */
+    private WalFile createFile(WalFile file) throws IOException {
+        String temporaryPath = file.getPath() + DataDirectory.TEMPORARY_SUFFIX;
+        try {
+            try (DiskFile handle = disk.openDirect(temporaryPath)) {
+                handle.write(encodeHeader(file, disk.allocateAligned(Disk.BLOCK_SIZE)), 0);
+                for (int written = 0; written < file.capacityBytes(); written += zeros.capacity()) {
+                    int length = Math.min(zeros.capacity(), file.capacityBytes() - written);
+                    handle.write(zeros.slice(0, length), (long) Disk.BLOCK_SIZE + written);
+                }
+                FileIo.syncFile(handle, temporaryPath);
+            }
+            disk.rename(temporaryPath, file.getPath());
+        } catch (IOException e) {
+            disk.delete(temporaryPath);
+            throw e;
+        }
+        FileIo.syncDirectory(disk, DataDirectory.WAL);
+        return file;
+    }
+
+    private static ByteBuffer encodeHeader(WalFile file, ByteBuffer block) {
+        return block.clear()
+                .put(WalFile.FORMAT.encodeValue(file, WalFile.HEADER_BYTES))
+                .clear();
+    }
+}

@@ -1,0 +1,189 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.OperatorException;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link LogStore} of a broker. Every change goes to one WAL through the tail cache; checkpoints move batches to
+ * per-partition segments. Confined to the state thread once it is open. See docs/storage-format.md.
+ */
+public final class WalLogStore implements LogStore {
+    private static final Logger LOG = LoggerFactory.getLogger(WalLogStore.class);
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final StoreState state;
+    private final WalWriter wal;
+    private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
+    private DirectoryIdentity identity;
+
+    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal) {
+        this.context = context;
+        this.identity = identity;
+        this.journal = journal;
+        state = journal.getState();
+        wal = journal.getWal();
+        state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
+    }
+
+    /**
+     * Recovers the store in {@code runtime.disk()}, or creates one if the directory is empty. Blocks; call it on the state
+     * thread. The caller holds the directory's lock.
+     *
+     * @throws OperatorException if the directory belongs to another node, or holds foreign files or a newer format
+     */
+    public static WalLogStore open(NodeRuntime runtime, StorageSettings settings) throws IOException {
+        long startMs = runtime.loop().getMonotonicMs();
+        DirectoryIdentity identity = DataDirectory.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
+        StorageMetrics metrics = new StorageMetrics(runtime.metrics());
+        StoreContext context = new StoreContext(
+                runtime.loop(), runtime.disk(), settings, new DiskThreads(runtime, settings, metrics), metrics);
+        StoreJournal journal = new StoreJournal(context, identity, StoreRecovery.recoverStore(context, identity));
+        WalLogStore store = new WalLogStore(context, identity, journal);
+        Checkpointer checkpointer = journal.getCheckpointer();
+        LOG.info(
+                "Opened the log store: logCount={}, replayedBytes={}, durationMs={}",
+                store.logs.size(),
+                checkpointer.getUncheckpointedBytes(),
+                runtime.loop().getMonotonicMs() - startMs);
+        if (checkpointer.getUncheckpointedBytes() > 0) {
+            // The replayed entries may have expired or deleted files.
+            checkpointer.requestCleanup();
+        }
+        runtime.loop().execute(checkpointer::startCheckpointIfDue);
+        store.registerGauges(runtime.metrics());
+        return store;
+    }
+
+    @Override
+    public void setListener(StorageListener listener) {
+        journal.setListener(listener);
+    }
+
+    @Override
+    public DiskReport getDiskReport() {
+        return state.createDiskReport(identity, wal.getDurableCursor());
+    }
+
+    @Override
+    public void beginIncarnation(UUID clusterId, long incarnation, DiskReport report, Runnable onDurable) {
+        WalEntry entry =
+                new WalEntry.BeginIncarnation(incarnation, report.allPartitionsDamaged(), report.damagedPartitions());
+        Runnable discardDamage =
+                () -> discardDamagedData(report.damagedPartitions().iterator(), () -> {
+                    journal.applyEntry(entry);
+                    wal.awaitDurable(onDurable);
+                });
+        if (identity.clusterId() != null) {
+            if (!clusterId.equals(identity.clusterId())) {
+                throw new OperatorException("the data directory belongs to clusterId=" + identity.clusterId()
+                        + ", not to clusterId=" + clusterId);
+            }
+            wal.awaitDurable(discardDamage);
+            return;
+        }
+        DirectoryIdentity registered = new DirectoryIdentity(identity.nodeId(), identity.directoryId(), clusterId);
+        context.writeWithRetry(
+                context.threads().getMaintenanceThread(),
+                () -> {
+                    DirectoryIdentity.FORMAT.writeFile(context.disk(), DataDirectory.IDENTITY, registered);
+                    return registered;
+                },
+                result -> {
+                    identity = result;
+                    wal.awaitDurable(discardDamage);
+                });
+    }
+
+    @Override
+    public void recordMetadataIndex(long metadataIndex) {
+        journal.recordMetadataIndex(metadataIndex);
+    }
+
+    @Override
+    public WalPosition getDurableWalPosition() {
+        return wal.getDurableCursor().toPosition();
+    }
+
+    @Override
+    public PartitionLog getOrCreateLog(PartitionId partitionId) {
+        return logs.computeIfAbsent(
+                partitionId, id -> new WalPartitionLog(context, journal, state.getLogForUpdate(id)));
+    }
+
+    @Override
+    public @Nullable PartitionLog findLog(PartitionId partitionId) {
+        return logs.get(partitionId);
+    }
+
+    @Override
+    public List<PartitionId> listPartitions() {
+        return logs.keySet().stream().sorted().toList();
+    }
+
+    @Override
+    public void deleteLog(PartitionId partitionId) {
+        if (logs.remove(partitionId) != null) {
+            journal.applyEntry(new WalEntry.DeleteLog(partitionId));
+            journal.getCheckpointer().requestCleanup();
+        }
+    }
+
+    @Override
+    public void awaitDurable(Runnable callback) {
+        wal.awaitDurable(callback);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return wal.getEndAddress() - wal.getDurableCursor().address()
+                        > context.settings().walBacklogBytes()
+                || journal.getCheckpointer().getUncheckpointedBytes()
+                        > context.settings().cacheBytes();
+    }
+
+    @Override
+    public boolean isDiskFull() {
+        return journal.getDiskSpace().isDiskFull();
+    }
+
+    @Override
+    public long getWalStallMs() {
+        return wal.getStallMs();
+    }
+
+    private void discardDamagedData(Iterator<PartitionId> partitionIds, Runnable onComplete) {
+        while (partitionIds.hasNext()) {
+            WalPartitionLog log = logs.get(partitionIds.next());
+            if (log != null) {
+                log.discardDamagedSuffix(() -> discardDamagedData(partitionIds, onComplete));
+                return;
+            }
+        }
+        onComplete.run();
+    }
+
+    private void registerGauges(Metrics metrics) {
+        metrics.registerGauge(
+                "storage_disk_usable_bytes", "Free space after the last write", journal.getDiskSpace()::getUsableBytes);
+        metrics.registerGauge(
+                "storage_disk_full", "1 while writes are refused for lack of space", () -> isDiskFull() ? 1 : 0);
+        metrics.registerGauge(
+                "storage_uncheckpointed_bytes",
+                "WAL bytes that a restart replays",
+                journal.getCheckpointer()::getUncheckpointedBytes);
+    }
+}

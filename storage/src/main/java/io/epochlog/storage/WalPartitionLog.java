@@ -1,0 +1,356 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.Invariants;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link PartitionLog} of a {@link WalLogStore}: checks each call, and runs its reads. State thread only. */
+final class WalPartitionLog implements PartitionLog {
+    private static final Logger LOG = LoggerFactory.getLogger(WalPartitionLog.class);
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final LogState log;
+    private final PartitionId partitionId;
+    private final ProducerTracker producers;
+    private final DurabilityTracker durability;
+
+    WalPartitionLog(StoreContext context, StoreJournal journal, LogState log) {
+        this.context = context;
+        this.journal = journal;
+        this.log = log;
+        partitionId = log.getPartitionId();
+        producers = new ProducerTracker(context, journal.getState(), log, damage -> journal.reportDamage(log, damage));
+        durability = new DurabilityTracker(journal.getWal(), log.getEndPosition(), () -> {
+            if (!log.isDeleted()) {
+                journal.reportDurablePosition(this);
+            }
+        });
+    }
+
+    @Override
+    public PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    @Override
+    public long getLogStartOffset() {
+        return log.getLogStartOffset();
+    }
+
+    @Override
+    public long getHighWatermark() {
+        return log.getHighWatermark();
+    }
+
+    @Override
+    public long getLogEndOffset() {
+        return log.getLogEndOffset();
+    }
+
+    @Override
+    public LogPosition getEndPosition() {
+        return log.getEndPosition();
+    }
+
+    @Override
+    public LogPosition getDurablePosition() {
+        return durability.getDurablePosition();
+    }
+
+    @Override
+    public EpochHistory getEpochHistory() {
+        return log.getHistory();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return log.getSizeBytes();
+    }
+
+    @Override
+    public void startEpoch(int epoch) {
+        applyEntry(new WalEntry.StartEpoch(partitionId, epoch, getHighWatermark()));
+        durability.recordEndPosition(getEndPosition());
+    }
+
+    @Override
+    public SequenceCheck checkSequence(long producerId, short producerEpoch, int firstSequence, int recordCount) {
+        return producerId < 0
+                ? ProducerEntry.NEXT
+                : producers.checkSequence(producerId, producerEpoch, firstSequence, recordCount);
+    }
+
+    @Override
+    public void loadProducer(long producerId, Runnable onLoaded) {
+        producers.loadProducer(producerId, onLoaded);
+    }
+
+    @Override
+    public void append(ByteBuffer batches) {
+        checkNotDeleted();
+        if (!batches.hasRemaining()) {
+            return;
+        }
+        checkBatchesContinueLog(batches);
+        int firstIndex = log.getCachedBatches().getCount();
+        journal.appendBatches(log, batches);
+        producers.handleAppend(firstIndex);
+        durability.recordEndPosition(getEndPosition());
+    }
+
+    @Override
+    public void truncate(LogPosition position, boolean quarantine, Runnable onApplied) {
+        checkNotDeleted();
+        LogPosition epochEnd = log.getHistory().findEpochEnd(position.epoch(), getLogEndOffset());
+        Invariants.checkState(
+                epochEnd.epoch() == position.epoch()
+                        && position.offset() <= epochEnd.offset()
+                        && position.offset() >= getLogStartOffset()
+                        && log.getHistory().findEpochAt(position.offset()) >= position.epoch(),
+                "position=%s is not in partition=%s with logStartOffset=%s, logEndOffset=%s and history=%s",
+                position,
+                partitionId,
+                getLogStartOffset(),
+                getLogEndOffset(),
+                log.getHistory().getEntries());
+        removeSuffix(position.offset(), quarantine, () -> applyTruncation(position), onApplied);
+    }
+
+    @Override
+    public void advanceHighWatermark(long offset) {
+        if (offset > getHighWatermark()) {
+            if (offset > getLogEndOffset()) {
+                throw new IllegalStateException("highWatermark=" + offset + " exceeds logEndOffset=" + getLogEndOffset()
+                        + " of partition=" + partitionId);
+            }
+            log.advanceHighWatermark(offset);
+            if (!log.isDeleted()) {
+                journal.getState().markDirty(log);
+            }
+        }
+    }
+
+    @Override
+    public void advanceLogStart(long offset) {
+        if (offset <= getLogStartOffset()) {
+            return;
+        }
+        Invariants.checkState(
+                offset <= getHighWatermark(),
+                "logStartOffset=%s exceeds highWatermark=%s of partition=%s",
+                offset,
+                getHighWatermark(),
+                partitionId);
+        applyEntry(new WalEntry.AdvanceLogStart(partitionId, offset, getHighWatermark()));
+        if (log.hasExpiredSegment()) {
+            journal.getCheckpointer().requestCleanup();
+        }
+    }
+
+    @Override
+    public long findRetentionOffset(long retentionMs, long retentionBytes) {
+        return log.findRetentionOffset(context.loop().getWallClockMs(), retentionMs, retentionBytes);
+    }
+
+    @Override
+    public @Nullable ByteBuffer readCached(long offset, long endOffset, int maxBytes) {
+        if (offset < getLogStartOffset() || offset >= endOffset || endOffset > getLogEndOffset()) {
+            throw new IllegalStateException("offset=" + offset + " and endOffset=" + endOffset
+                    + " are not within logStartOffset=" + getLogStartOffset() + " and logEndOffset=" + getLogEndOffset()
+                    + " of partition=" + partitionId);
+        }
+        return log.readCached(journal.getCache().getView(), offset, endOffset, maxBytes);
+    }
+
+    @Override
+    public void read(long offset, long endOffset, int maxBytes, Consumer<ByteBuffer> callback) {
+        ByteBuffer cached = readCached(offset, endOffset, maxBytes);
+        Consumer<ByteBuffer> onSuccess =
+                batches -> callback.accept(offset >= getLogStartOffset() ? batches : ByteBuffer.allocate(0));
+        Runnable onFailure = () -> callback.accept(ByteBuffer.allocate(0));
+        if (cached != null) {
+            Consumer<ByteBuffer> completion = discardIfStale(onSuccess, onFailure);
+            context.loop().execute(() -> completion.accept(cached));
+            return;
+        }
+        context.metrics().segmentReads.increment();
+        StoredLog storedLog = log.getStoredLog();
+        readFiles(
+                reader -> reader.readBatches(partitionId, storedLog, offset, endOffset, maxBytes),
+                onSuccess,
+                onFailure);
+    }
+
+    @Override
+    public void findOffsetByTimestamp(long timestampMs, Consumer<TimestampLookup> callback) {
+        TimestampLookup interrupted = new TimestampLookup.Interrupted();
+        if (log.isDeleted()) {
+            context.loop().execute(() -> callback.accept(interrupted));
+            return;
+        }
+        TimestampSearch search = new TimestampSearch(log, journal.getCache().getView(), timestampMs);
+        readFiles(
+                reader -> {
+                    try {
+                        return search.findRecord(reader);
+                    } catch (KafkaException e) {
+                        LOG.warn("Cannot decode a batch of partition={}: {}", partitionId, e.toString());
+                        return interrupted;
+                    }
+                },
+                result -> callback.accept(
+                        result instanceof TimestampLookup.Found found && found.offset() < getLogStartOffset()
+                                ? interrupted
+                                : result),
+                () -> callback.accept(interrupted));
+    }
+
+    @Override
+    public void createSnapshot(Consumer<@Nullable LogSnapshot> callback) {
+        SnapshotCapture capture = new SnapshotCapture(log);
+        this.<LogSnapshot>readFiles(capture::createSnapshot, callback, () -> callback.accept(null));
+    }
+
+    @Override
+    public void installSnapshot(LogSnapshot snapshot, boolean quarantine, Runnable onApplied) {
+        checkNotDeleted();
+        ByteBuffer source = snapshot.producerState();
+        Invariants.checkState(
+                source.remaining() % ProducerBlocks.BLOCK_BYTES == 0,
+                "the producer state for partition=%s has sizeBytes=%s",
+                partitionId,
+                source.remaining());
+        ByteBuffer content =
+                ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
+        LogSnapshot copy = new LogSnapshot(snapshot.offset(), List.copyOf(snapshot.history()), content);
+        removeSuffix(getLogStartOffset(), quarantine, () -> applySnapshot(copy), onApplied);
+    }
+
+    /** R2: cuts the log to its verified prefix, and moves the rest to quarantine. */
+    void discardDamagedSuffix(Runnable onApplied) {
+        StoredLog storedLog = log.getStoredLog();
+        DiskThreads.Worker worker = context.threads().getMaintenanceWorker();
+        context.writeWithRetry(
+                worker.thread(),
+                () -> PrefixVerifier.findVerifiedEnd(worker.segmentReader(), partitionId, storedLog),
+                offset -> {
+                    if (offset == storedLog.getEndOffset() || log.isDeleted()) {
+                        onApplied.run();
+                        return;
+                    }
+                    Runnable change = offset < getLogStartOffset()
+                            ? () -> applySnapshot(LogSnapshot.EMPTY)
+                            : () -> applyTruncation(
+                                    new LogPosition(log.getHistory().findEpochAt(offset - 1), offset));
+                    createQuarantineWriter(change, onApplied).saveDamagedSuffix(offset);
+                });
+    }
+
+    private void removeSuffix(long offset, boolean quarantine, Runnable change, Runnable onApplied) {
+        if (quarantine && offset < getLogEndOffset()) {
+            createQuarantineWriter(change, onApplied).saveSuffix(offset);
+        } else {
+            change.run();
+            context.loop().execute(onApplied);
+        }
+    }
+
+    private QuarantineWriter createQuarantineWriter(Runnable change, Runnable onApplied) {
+        return new QuarantineWriter(context, log, journal.getCache(), journal.getWal(), () -> {
+            if (!log.isDeleted()) {
+                change.run();
+            }
+            onApplied.run();
+        });
+    }
+
+    private void applyTruncation(LogPosition position) {
+        if (position.offset() < log.getStoredLog().getEndOffset()) {
+            context.metrics().segmentTruncations.increment();
+            journal.getCheckpointer().requestCleanup();
+        }
+        producers.prepareTruncation(position.offset());
+        applyEntry(new WalEntry.Truncate(partitionId, position));
+        durability.limitPositions(position);
+        durability.recordEndPosition(position);
+    }
+
+    private void applySnapshot(LogSnapshot snapshot) {
+        applyEntry(new WalEntry.InstallSnapshot(partitionId, snapshot));
+        producers.resetTable();
+        durability.limitPositions(LogPosition.EMPTY);
+        durability.recordEndPosition(getEndPosition());
+        journal.getCheckpointer().requestCleanup();
+    }
+
+    private void applyEntry(WalEntry entry) {
+        checkNotDeleted();
+        journal.applyEntry(entry);
+    }
+
+    private <T> void readFiles(StoreContext.ReadTask<T> task, Consumer<? super T> onSuccess, Runnable onFailure) {
+        if (log.isDeleted()) {
+            context.loop().execute(onFailure);
+            return;
+        }
+        context.readInBackground(
+                partitionId,
+                task,
+                discardIfStale(onSuccess, onFailure),
+                discardIfStale(
+                        damage -> {
+                            journal.reportDamage(log, damage);
+                            onFailure.run();
+                        },
+                        onFailure));
+    }
+
+    /** R1: returns a completion that runs {@code onStale} instead if the log is truncated or deleted meanwhile. */
+    private <T> Consumer<T> discardIfStale(Consumer<? super T> onCurrent, Runnable onStale) {
+        long generation = log.getGeneration();
+        return result -> {
+            if (generation == log.getGeneration() && !log.isDeleted()) {
+                onCurrent.accept(result);
+            } else {
+                onStale.run();
+            }
+        };
+    }
+
+    private void checkBatchesContinueLog(ByteBuffer batches) {
+        long expectedOffset = getLogEndOffset();
+        for (int position = batches.position(); position < batches.limit(); ) {
+            int sizeBytes = BatchHeader.getBatchSize(batches, position);
+            long baseOffset = BatchHeader.getBaseOffset(batches, position);
+            int epoch = BatchHeader.getLeaderEpoch(batches, position);
+            if (sizeBytes < BatchHeader.SIZE_BYTES
+                    || sizeBytes > batches.limit() - position
+                    || BatchHeader.getOffsetCount(batches, position) <= 0
+                    || baseOffset != expectedOffset
+                    || epoch < 0
+                    || epoch != log.getHistory().getLastEpoch()) {
+                throw new IllegalStateException(
+                        "a batch with baseOffset=" + baseOffset + ", epoch=" + epoch + " and sizeBytes="
+                                + sizeBytes + " does not continue partition=" + partitionId + " at expectedOffset="
+                                + expectedOffset
+                                + " and lastEpoch=" + log.getHistory().getLastEpoch());
+            }
+            expectedOffset = BatchHeader.getEndOffset(batches, position);
+            position += sizeBytes;
+        }
+    }
+
+    private void checkNotDeleted() {
+        if (log.isDeleted()) {
+            throw new IllegalStateException("the log of partition=" + partitionId + " is deleted");
+        }
+    }
+}
