@@ -5,32 +5,107 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
-import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 
-/** The Kafka protocol of one broker. */
+/**
+ * The Kafka protocol of one broker. Requests are decoded and validated on network threads and handled on the state
+ * thread, where this object is also created.
+ */
 public final class KafkaApi {
-    @SuppressWarnings("unused")
+    private final BrokerContext context;
+    private final SessionRegistry sessions;
+    private final ApiRegistry apis = new ApiRegistry();
+
     public KafkaApi(
             NodeRuntime runtime,
             KafkaApiSettings settings,
             ControllerChannel controller,
             LocalReplicas replicas,
             LogStore store,
-            GroupService groups) {}
+            GroupService groups) {
+        context = new BrokerContext(
+                runtime,
+                settings,
+                controller,
+                store,
+                new MetadataRefresher(runtime.loop(), controller),
+                new LeaderResolver(controller, replicas),
+                new DiskReadLimiter(settings.maxColdReadBytes()),
+                new RefusalLog(runtime));
+        sessions = new SessionRegistry(runtime, settings, replicas);
+        registerDataApis();
+        registerAdminApis();
+        GroupHandler groupHandler = new GroupHandler(groups);
+        for (ApiKeys apiKey : GroupService.API_KEYS) {
+            apis.registerDecoder(
+                    apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);
+        }
+        apis.registerOperatorDecoder(new OperatorHandler(context));
+    }
 
     /** Safe to call on a network thread. */
     public ClientSession openSession(ClientConnection connection) {
-        return new ClientSession() {
-            @Override
-            public Runnable decodeRequest(ByteBuffer frame) {
-                return connection::close;
-            }
+        return new Session(context, sessions, apis, connection);
+    }
 
-            @Override
-            public void handleWritabilityChange(boolean writable) {}
+    private void registerDataApis() {
+        apis.registerDecoder(ApiKeys.PRODUCE, StartMode.PIPELINED, new ProduceHandler(context, sessions));
+        apis.registerHandler(
+                ApiKeys.FETCH, StartMode.SERIAL, FetchRequestData::new, new FetchHandler(context)::handleRequest);
+        OffsetLookupHandler lookups = new OffsetLookupHandler(context);
+        apis.registerHandler(
+                ApiKeys.LIST_OFFSETS, StartMode.PIPELINED, ListOffsetsRequestData::new, lookups::handleListOffsets);
+        apis.registerHandler(
+                ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+                StartMode.PIPELINED,
+                OffsetForLeaderEpochRequestData::new,
+                lookups::handleOffsetForLeaderEpoch);
+        apis.registerHandler(
+                ApiKeys.INIT_PRODUCER_ID,
+                StartMode.PIPELINED,
+                InitProducerIdRequestData::new,
+                new InitProducerIdHandler(context)::handleRequest);
+    }
 
-            @Override
-            public void handleClose() {}
-        };
+    private void registerAdminApis() {
+        apis.registerDecoder(ApiKeys.API_VERSIONS, StartMode.SERIAL, new ApiVersionsHandler(context, apis));
+        MetadataHandler metadata = new MetadataHandler(context);
+        apis.registerHandler(ApiKeys.METADATA, StartMode.SERIAL, MetadataRequestData::new, metadata::handleMetadata);
+        apis.registerHandler(
+                ApiKeys.DESCRIBE_CLUSTER,
+                StartMode.SERIAL,
+                DescribeClusterRequestData::new,
+                metadata::handleDescribeCluster);
+        TopicAdminHandler topics = new TopicAdminHandler(context);
+        apis.registerHandler(
+                ApiKeys.CREATE_TOPICS, StartMode.SERIAL, CreateTopicsRequestData::new, topics::handleCreateTopics);
+        apis.registerHandler(
+                ApiKeys.DELETE_TOPICS, StartMode.SERIAL, DeleteTopicsRequestData::new, topics::handleDeleteTopics);
+        apis.registerHandler(
+                ApiKeys.DESCRIBE_CONFIGS,
+                StartMode.SERIAL,
+                DescribeConfigsRequestData::new,
+                new DescribeConfigsHandler(context)::handleRequest);
+        apis.registerHandler(
+                ApiKeys.ELECT_LEADERS,
+                StartMode.SERIAL,
+                ElectLeadersRequestData::new,
+                new ElectLeadersHandler(context)::handleRequest);
+        apis.registerHandler(
+                ApiKeys.DESCRIBE_LOG_DIRS,
+                StartMode.SERIAL,
+                DescribeLogDirsRequestData::new,
+                new DescribeLogDirsHandler(context)::handleRequest);
     }
 }

@@ -8,14 +8,14 @@ import java.util.TreeMap;
  * Limits and intervals of the Kafka request handlers.
  *
  * @param maxRequestBytes the largest request frame; the transport closes a connection that announces a larger one
- * @param maxDecompressedBytes the most bytes that the compressed batches of one Produce request may expand to
+ * @param maxDecompressedBytes the most bytes that a compressed batch may expand to
  * @param maxConnectionRequests unanswered requests at which a connection is no longer read
  * @param maxConnectionBytes bytes of unanswered requests at which a connection is no longer read
- * @param maxBrokerRequestBytes bytes of unanswered requests, over all connections, at which producers are paused
+ * @param maxBrokerRequestBytes bytes of Produce requests in progress, over all connections, at which producers are paused
  * @param maxFetchBytes caps the {@code maxBytes} of a Fetch request
  * @param maxColdReadBytes bytes that disk reads for consumers may hold at once
  * @param maxFetchPacingMs the longest interval between two answers to a caught-up consumer; 0 disables pacing
- * @param fullPacingBatchRate produced batches per second at which the interval reaches {@code maxFetchPacingMs}
+ * @param fullPacingFetchRate Fetch responses per second at which the interval reaches {@code maxFetchPacingMs}
  * @param controllerTimeoutMs how long a request without a timeout of its own waits for the controller
  * @param brokerConfig what DescribeConfigs shows for this broker; it must hold no secret
  */
@@ -28,13 +28,13 @@ public record KafkaApiSettings(
         int maxFetchBytes,
         long maxColdReadBytes,
         int maxFetchPacingMs,
-        int fullPacingBatchRate,
+        int fullPacingFetchRate,
         long controllerTimeoutMs,
         Map<String, String> brokerConfig) {
     private static final int MIB = 1 << 20;
 
     public static final KafkaApiSettings DEFAULTS = new KafkaApiSettings(
-            16 * MIB, 64 * MIB, 64, 16 * MIB, 64 * MIB, 4 * MIB, 32 * MIB, 30, 12_000, 5_000, Map.of());
+            16 * MIB, 64 * MIB, 64, 16 * MIB, 64 * MIB, 8 * MIB, 32 * MIB, 30, 24_000, 5_000, Map.of());
 
     public KafkaApiSettings {
         brokerConfig = Collections.unmodifiableSortedMap(new TreeMap<>(brokerConfig));
@@ -50,7 +50,7 @@ public record KafkaApiSettings(
                 maxFetchBytes,
                 maxColdReadBytes,
                 maxFetchPacingMs,
-                fullPacingBatchRate,
+                fullPacingFetchRate,
                 controllerTimeoutMs,
                 config);
     }
@@ -65,7 +65,7 @@ public record KafkaApiSettings(
                 maxFetchBytes,
                 maxColdReadBytes,
                 pacingMs,
-                fullPacingBatchRate,
+                fullPacingFetchRate,
                 controllerTimeoutMs,
                 brokerConfig);
     }

@@ -1,0 +1,39 @@
+package io.epochlog.kafka;
+
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.storage.LogStore;
+import java.util.function.Consumer;
+
+/** What the request handlers share. Except for {@code settings}, everything is confined to the state thread. */
+record BrokerContext(
+        NodeRuntime runtime,
+        KafkaApiSettings settings,
+        ControllerChannel controller,
+        LogStore store,
+        MetadataRefresher refresher,
+        LeaderResolver leaders,
+        DiskReadLimiter diskReads,
+        RefusalLog refusals) {
+    private static final long MAX_CONTROLLER_TIMEOUT_MS = 120_000;
+
+    EventLoop getLoop() {
+        return runtime.loop();
+    }
+
+    MetadataImage getImage() {
+        return controller.getImage();
+    }
+
+    /** Sends a request on a client's behalf. A {@code clientTimeoutMs} that is not positive selects the default. */
+    void sendToController(ControllerRequest request, int clientTimeoutMs, Consumer<ControllerReply> callback) {
+        long timeoutMs = clientTimeoutMs > 0
+                ? Math.min(clientTimeoutMs, MAX_CONTROLLER_TIMEOUT_MS)
+                : settings.controllerTimeoutMs();
+        controller.sendRequest(request, timeoutMs, callback);
+    }
+}

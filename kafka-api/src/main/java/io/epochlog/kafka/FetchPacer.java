@@ -1,0 +1,43 @@
+package io.epochlog.kafka;
+
+/**
+ * Chooses the interval between two responses to a caught-up consumer. Socket calls dominate a broker's CPU time, so the
+ * interval follows the rate of Fetch responses: zero up to a quarter of {@code fullPacingFetchRate}, then linear up to
+ * {@code maxFetchPacingMs}. Confined to the state thread.
+ */
+final class FetchPacer {
+    private static final long WINDOW_MS = 100;
+    /** About this many partitions in a request cost as much as its socket calls. */
+    private static final int PARTITIONS_PER_REQUEST = 32;
+
+    private static final double UNPACED_FRACTION = 0.25;
+
+    private final KafkaApiSettings settings;
+    private long windowStartMs;
+    private double windowRequestCount;
+    private double requestsPerSecond;
+    private long intervalMs;
+
+    FetchPacer(KafkaApiSettings settings) {
+        this.settings = settings;
+    }
+
+    long getIntervalMs() {
+        return intervalMs;
+    }
+
+    void recordResponse(long nowMs, int partitionCount) {
+        long elapsedMs = nowMs - windowStartMs;
+        if (elapsedMs >= WINDOW_MS) {
+            // An exponential average by elapsed time, so that an idle period resets it.
+            double oldWeight = Math.pow(0.75, elapsedMs / (double) WINDOW_MS);
+            requestsPerSecond = oldWeight * requestsPerSecond + (1 - oldWeight) * windowRequestCount * 1000 / elapsedMs;
+            double load =
+                    (requestsPerSecond / settings.fullPacingFetchRate() - UNPACED_FRACTION) / (1 - UNPACED_FRACTION);
+            intervalMs = Math.round(settings.maxFetchPacingMs() * Math.clamp(load, 0, 1));
+            windowStartMs = nowMs;
+            windowRequestCount = 0;
+        }
+        windowRequestCount += 1 + partitionCount / (double) PARTITIONS_PER_REQUEST;
+    }
+}

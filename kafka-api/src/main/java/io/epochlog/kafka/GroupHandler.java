@@ -1,0 +1,49 @@
+package io.epochlog.kafka;
+
+import io.epochlog.groups.GroupService;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+
+/** Decodes the consumer group APIs and delegates them to the {@link GroupService}. */
+final class GroupHandler implements RequestDecoder {
+    private static final ListenerName LISTENER_NAME = ListenerName.forSecurityProtocol(SecurityProtocol.PLAINTEXT);
+
+    private final GroupService groups;
+
+    GroupHandler(GroupService groups) {
+        this.groups = groups;
+    }
+
+    @Override
+    public Consumer<Exchange> decodeBody(RequestHeaderData headerData, ByteBuffer body) {
+        ApiKeys apiKey = ApiKeys.forId(headerData.requestApiKey());
+        short version = headerData.requestApiVersion();
+        ApiMessage request = apiKey.messageType.newRequest();
+        request.read(new ByteBufferAccessor(body), version);
+        RequestHeader header = new RequestHeader(
+                apiKey, version, Objects.requireNonNullElse(headerData.clientId(), ""), headerData.correlationId());
+        return exchange -> groups.handleRequest(
+                new RequestContext(
+                        header,
+                        "",
+                        exchange.getSession().getClientAddress(),
+                        KafkaPrincipal.ANONYMOUS,
+                        LISTENER_NAME,
+                        SecurityProtocol.PLAINTEXT,
+                        ClientInformation.EMPTY,
+                        false),
+                request,
+                exchange::sendResponse);
+    }
+}

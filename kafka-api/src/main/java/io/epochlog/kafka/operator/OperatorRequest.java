@@ -1,0 +1,38 @@
+package io.epochlog.kafka.operator;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.WireTag;
+import java.util.List;
+
+/** A request of the {@link OperatorProtocol}. Any of them can be answered with {@link OperatorResponse.Failure}. */
+public sealed interface OperatorRequest {
+    /** Answered with {@code Cluster}. */
+    @WireTag(1)
+    record DescribeCluster() implements OperatorRequest {}
+
+    /** Answered with {@code TopicState}. */
+    @WireTag(2)
+    record DescribeTopic(String name) implements OperatorRequest {}
+
+    /** Answered with {@code Replicas}, for those of the partitions that the receiving broker holds. */
+    @WireTag(3)
+    record DescribeReplicas(List<PartitionId> partitionIds) implements OperatorRequest {}
+
+    /**
+     * Checksums whole committed batches of the receiving broker's replica, from the one that contains {@code startOffset}
+     * to the one that reaches {@code endOffset} or {@code maxBytes}. Identical replicas give identical answers: {@code
+     * Checksum}, or {@code RangeUnavailable}.
+     */
+    @WireTag(4)
+    record ChecksumRange(PartitionId partitionId, long startOffset, long endOffset, int maxBytes)
+            implements OperatorRequest {}
+
+    /** R8. Answered with {@code Success}. */
+    @WireTag(5)
+    record DeclareLost(BrokerIncarnation broker) implements OperatorRequest {}
+
+    /** R9; a {@code brokerId} of -1 selects the live replica with the highest position. Answered with {@code Success}. */
+    @WireTag(6)
+    record ForceElection(PartitionId partitionId, int brokerId) implements OperatorRequest {}
+}

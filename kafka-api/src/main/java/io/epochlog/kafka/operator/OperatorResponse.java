@@ -1,0 +1,35 @@
+package io.epochlog.kafka.operator;
+
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.codec.WireTag;
+import java.util.List;
+
+/** The answer to an {@link OperatorRequest}. */
+public sealed interface OperatorResponse {
+    @WireTag(1)
+    record Success() implements OperatorResponse {}
+
+    /** {@code message} names the cause, for the user. */
+    @WireTag(2)
+    record Failure(String message) implements OperatorResponse {}
+
+    /** {@code imageCurrent} is false if no controller confirmed the broker's metadata. */
+    @WireTag(3)
+    record Cluster(boolean imageCurrent, List<BrokerState> brokers, List<String> topicNames)
+            implements OperatorResponse {}
+
+    @WireTag(4)
+    record TopicState(Topic topic) implements OperatorResponse {}
+
+    @WireTag(5)
+    record Replicas(List<ReplicaState> replicas) implements OperatorResponse {}
+
+    /** The checksum of the batches up to {@code endOffset}, headers included. */
+    @WireTag(6)
+    record Checksum(long endOffset, long sizeBytes, long checksum) implements OperatorResponse {}
+
+    /** The range is not, or no longer, readable between the replica's log start and its high watermark. */
+    @WireTag(7)
+    record RangeUnavailable(long logStartOffset, long highWatermark) implements OperatorResponse {}
+}
