@@ -16,6 +16,9 @@ public final class WireReader {
         long bits = 0;
         for (int shift = 0; shift < Long.SIZE && buffer.hasRemaining(); shift += 7) {
             byte next = buffer.get();
+            if (shift == Long.SIZE - 1 && (next & ~1) != 0) {
+                throw new MalformedDataException("varint exceeds 64 bits at position=" + buffer.position());
+            }
             bits |= (next & 0x7FL) << shift;
             if (next >= 0) {
                 return (bits >>> 1) ^ -(bits & 1);

@@ -1,0 +1,65 @@
+package io.epochlog.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class PacedTaskTest {
+    private final ManualLoop loop = new ManualLoop();
+    private final List<Long> runTimesNanos = new ArrayList<>();
+    private final PacedTask task = new PacedTask(loop, 100, () -> runTimesNanos.add(loop.nowNanos));
+
+    @Test
+    void runsAtOnceWhenIdleAndAtMultiplesOfIntervalUnderLoad() {
+        for (long requestNanos : List.of(30L, 30L, 40L, 99L, 150L, 730L)) {
+            loop.advanceTo(requestNanos);
+            task.requestRun();
+        }
+        loop.advanceTo(1_000);
+        assertThat(runTimesNanos).containsExactly(30L, 100L, 200L, 730L);
+    }
+
+    @Test
+    void neverRunsInsideRequest() {
+        task.requestRun();
+        assertThat(runTimesNanos).isEmpty();
+    }
+
+    private static final class ManualLoop implements EventLoop {
+        private final TreeMap<Long, Runnable> tasks = new TreeMap<>();
+        private long nowNanos;
+
+        void advanceTo(long timeNanos) {
+            while (!tasks.isEmpty() && tasks.firstKey() < timeNanos) {
+                nowNanos = tasks.firstKey();
+                tasks.remove(nowNanos).run();
+            }
+            nowNanos = timeNanos;
+        }
+
+        @Override
+        public void execute(Runnable runnable) {
+            scheduleNanos(0, runnable);
+        }
+
+        @Override
+        public Timer scheduleNanos(long delayNanos, Runnable runnable) {
+            long timeNanos = nowNanos + delayNanos;
+            assertThat(tasks.put(timeNanos, runnable)).isNull();
+            return () -> tasks.remove(timeNanos);
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getWallClockMs() {
+            return 0;
+        }
+    }
+}
