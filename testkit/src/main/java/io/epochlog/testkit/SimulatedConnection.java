@@ -25,6 +25,7 @@ final class SimulatedConnection implements PeerConnection {
     private final ArrayDeque<Segment> inFlight = new ArrayDeque<>();
     private @Nullable SimulatedConnection remoteEnd;
     private @Nullable PeerListener listener;
+    private long transferEndNanos;
     private boolean closed;
     private boolean endOfStreamQueued;
     private boolean blackholed;
@@ -149,7 +150,9 @@ final class SimulatedConnection implements PeerConnection {
 
     private void enqueueSegment(@Nullable ByteBuffer message) {
         if (!blackholed) {
-            inFlight.add(new Segment(simulation.getNowNanos() + network.drawDelayNanos(), message));
+            transferEndNanos = Math.max(transferEndNanos, simulation.getNowNanos())
+                    + network.computeTransferNanos(message == null ? 0 : message.remaining());
+            inFlight.add(new Segment(transferEndNanos + network.drawDelayNanos(), message));
             scheduleDelivery();
         }
     }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The links between nodes. Connections are reliable and FIFO, like TCP: faults delay messages or end the stream. */
@@ -22,6 +23,7 @@ public final class SimulatedNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
+    private long bytesPerSecond = Long.MAX_VALUE;
     private long deliveredMessageCount;
     private long deliveredBytes;
 
@@ -34,6 +36,11 @@ public final class SimulatedNetwork {
     public void setDelayNanos(long minDelayNanos, long maxDelayNanos) {
         this.minDelayNanos = minDelayNanos;
         this.maxDelayNanos = maxDelayNanos;
+    }
+
+    /** Limits each direction of each connection, so that a large message delays those behind it. */
+    public void setBytesPerSecond(long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     /** Holds what {@code sourceId} sends to {@code targetId}. No connection between them can be established. */
@@ -111,6 +118,10 @@ public final class SimulatedNetwork {
 
     long drawDelayNanos() {
         return random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    long computeTransferNanos(int sizeBytes) {
+        return TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
     }
 
     int drawSurvivorCount(int messageCount) {
