@@ -56,11 +56,15 @@ final class AsyncStore implements RaftStore {
 
     /** Runs {@code task} once all earlier writes are durable: at once if they are, and always in call order. */
     void runWhenDurable(Runnable task) {
-        if (durableWriteCount == queuedWriteCount && waiters.isEmpty()) {
+        if (!hasPendingWrites() && waiters.isEmpty()) {
             task.run();
         } else {
             waiters.add(new Waiter(queuedWriteCount, task));
         }
+    }
+
+    boolean hasPendingWrites() {
+        return durableWriteCount < queuedWriteCount;
     }
 
     void persistTerm(int term) {

@@ -8,6 +8,8 @@ import io.epochlog.runtime.Metrics;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
 /**
@@ -15,7 +17,8 @@ import java.util.concurrent.Executor;
  * a leader known to be gone is replaced at once, and two voters rarely become candidates together.
  */
 final class ElectionPolicy {
-    private static final int MAX_BACKOFF_EXPONENT = 5;
+    private static final int MAX_BACKOFF_EXPONENT = 2;
+    private static final int MAX_TIMEOUT_EXTENSIONS = 16;
 
     private final VoterContext context;
     private final RaftNodeImpl node;
@@ -25,6 +28,7 @@ final class ElectionPolicy {
     private final EventLoop loop;
     private final int intervalMs;
     private final Metrics.Counter electionCounter;
+    private final Set<Integer> syncingPeerIds = new TreeSet<>();
     private int failedElectionCount;
     private long yieldDeadlineMs;
     private boolean requesterHasPriority;
@@ -43,6 +47,11 @@ final class ElectionPolicy {
 
     void handleStatus(int peerId, Status status) {
         VoterId peer = new VoterId(peerId);
+        if (status.syncing()) {
+            syncingPeerIds.add(peerId);
+        } else {
+            syncingPeerIds.remove(peerId);
+        }
         if (status.joined() && status.term() > state.term()) {
             adoptTerm(status.term());
         }
@@ -76,18 +85,7 @@ final class ElectionPolicy {
     void startElectionTimer() {
         electionCounter.increment();
         int term = state.term();
-        long timeoutMs = (2L * intervalMs) << Math.min(failedElectionCount, MAX_BACKOFF_EXPONENT);
-        long jitteredMs = timeoutMs + context.runtime().random().nextLong(timeoutMs / 2);
-        context.store()
-                .runWhenDurable(() -> loop.scheduleMs(
-                        jitteredMs,
-                        () -> executor.execute(() -> {
-                            if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
-                                failedElectionCount++;
-                                node.toFollower(term);
-                                requestPreVotes();
-                            }
-                        })));
+        context.store().runWhenDurable(() -> scheduleElectionTimeout(term, MAX_TIMEOUT_EXTENSIONS));
     }
 
     void handleTick() {
@@ -133,6 +131,27 @@ final class ElectionPolicy {
         } else {
             yieldDeadlineMs = Math.max(yieldDeadlineMs, loop.getMonotonicMs() + intervalMs / 2);
         }
+    }
+
+    /** Extends the timeout while a peer is syncing, because its vote is sent only afterwards. */
+    private void scheduleElectionTimeout(int term, int remainingExtensions) {
+        long timeoutMs = (2L * intervalMs) << Math.min(failedElectionCount, MAX_BACKOFF_EXPONENT);
+        Runnable expiration = () -> {
+            if (state.role() != RaftRole.CANDIDATE || state.term() != term) {
+                return;
+            }
+            if (remainingExtensions > 0
+                    && syncingPeerIds.stream()
+                            .anyMatch(id -> context.getLink(id).isResponsive())) {
+                scheduleElectionTimeout(term, remainingExtensions - 1);
+            } else {
+                failedElectionCount++;
+                node.toFollower(term);
+                requestPreVotes();
+            }
+        };
+        loop.scheduleMs(
+                timeoutMs + context.runtime().random().nextLong(timeoutMs / 2), () -> executor.execute(expiration));
     }
 
     private void followLeader(VoterId leader) {

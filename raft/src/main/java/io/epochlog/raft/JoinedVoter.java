@@ -150,7 +150,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     }
 
     void handleMessage(int peerId, PeerMessage message) {
-        if (!isEligible(message) || !elections.admitInbound(peerId, message)) {
+        if (isStaleChunkRequest(message) || !isEligible(message) || !elections.admitInbound(peerId, message)) {
             return;
         }
         PeerMessage adjusted =
@@ -248,6 +248,13 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
                         node.tryAdvanceCommitIndex();
                     }
                 }));
+    }
+
+    /** MicroRaft answers chunk requests in any role and term, even for a snapshot that it has lost since. */
+    private boolean isStaleChunkRequest(PeerMessage message) {
+        return message instanceof PeerMessage.ChunkRequest request
+                && (getState().leaderState() == null
+                        || request.term() != getState().term());
     }
 
     private boolean isEligible(PeerMessage message) {

@@ -1,6 +1,7 @@
 package io.epochlog.raft;
 
 import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;
@@ -99,13 +100,11 @@ final class LogFile {
     }
 
     private void checkIdentity(FileRecord.LogStart start) {
-        Invariants.checkState(
-                start.nodeId() == config.localId() && start.voterIds().equals(config.getVoterIds()),
-                "the data directory belongs to nodeId=%d with voterIds=%s, but the configuration has nodeId=%d with voterIds=%s",
-                start.nodeId(),
-                start.voterIds(),
-                config.localId(),
-                config.getVoterIds());
+        if (start.nodeId() != config.localId() || !start.voterIds().equals(config.getVoterIds())) {
+            throw new OperatorException("the data directory belongs to nodeId=" + start.nodeId() + " with voterIds="
+                    + start.voterIds() + ", but the configuration has nodeId=" + config.localId() + " with voterIds="
+                    + config.getVoterIds());
+        }
     }
 
     private void moveBase(LogPosition newBase) {
@@ -135,7 +134,7 @@ final class LogFile {
     private void preserveDamagedFiles(boolean snapshotDamaged) throws IOException {
         String damagedPath = snapshotDamaged ? SnapshotFile.PATH : PATH + " or " + SnapshotFile.PATH;
         if (config.getPeerIds().isEmpty()) {
-            throw new IOException(damagedPath + " is damaged or missing, and no other controller holds a copy;"
+            throw new OperatorException(damagedPath + " is damaged or missing, and no other controller holds a copy;"
                     + " restore the data directory from a backup");
         }
         LOGGER.warn(

@@ -40,7 +40,7 @@ final class MessageConverter {
         maxBatchBytes = config.settings().maxBatchBytes();
     }
 
-    /** Returns null for a snapshot chunk that cannot be sent: not yet serialized, or requested from a former leader. */
+    /** Returns null for a snapshot chunk that is not yet serialized. The leader offers the snapshot again later. */
     @Nullable
     PeerMessage toPeerMessage(RaftMessage message, long lastIndex) {
         int term = message.getTerm();
@@ -148,7 +148,7 @@ final class MessageConverter {
     private static @Nullable SnapshotOffer toSnapshotOffer(InstallSnapshotRequest request) {
         SnapshotChunk chunk = request.getSnapshotChunk();
         ByteBuffer bytes = chunk == null ? null : ((SnapshotSlice) chunk.getOperation()).getBytes();
-        if (!request.isSenderLeader() || (chunk != null && bytes == null)) {
+        if (chunk != null && bytes == null) {
             return null;
         }
         return new SnapshotOffer(

@@ -41,6 +41,7 @@ final class PeerLink {
     private String inboundState = "connecting";
     private boolean established;
     private long peerIncarnation;
+    private long helloIncarnation;
     private long sentBytes;
     private long acknowledgedBytes;
     private long receivedBytes;
@@ -132,8 +133,7 @@ final class PeerLink {
         }
         outbound = connection;
         acknowledgedBytes = sentBytes;
-        boolean endpointChanged = !hello.endpoint().equals(advertisedEndpoint);
-        if (endpointChanged) {
+        if (!hello.endpoint().equals(advertisedEndpoint)) {
             advertisedEndpoint = hello.endpoint();
             LOGGER.info(
                     "voterId={} listens at {}, configured as {}",
@@ -141,9 +141,11 @@ final class PeerLink {
                     advertisedEndpoint,
                     config.getEndpoint(peerId));
         }
-        if (inbound == null || (established ? incarnation != peerIncarnation : endpointChanged)) {
+        // An attempt that began while the peer's host was down may be waiting for a SYN retransmission.
+        if (inbound == null || incarnation != (established ? peerIncarnation : helloIncarnation)) {
             reconnect();
         }
+        helloIncarnation = incarnation;
         sendStatus();
         listener.handleReconnect(peerId);
     }

@@ -15,7 +15,8 @@ sealed interface PeerMessage {
 
     /** The heartbeat, and the report that a starting voter waits for. {@code leaderId} is -1 if unknown. */
     @WireTag(2)
-    record Status(boolean joined, int term, LogPosition lastPosition, int leaderId) implements PeerMessage {}
+    record Status(boolean joined, int term, LogPosition lastPosition, int leaderId, boolean syncing)
+            implements PeerMessage {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}

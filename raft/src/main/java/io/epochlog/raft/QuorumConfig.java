@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
 import java.util.Objects;
@@ -10,14 +11,14 @@ import java.util.SortedMap;
 record QuorumConfig(int localId, SortedMap<Integer, Endpoint> endpoints, RaftSettings settings) {
     QuorumConfig {
         if (endpoints.size() != 1 && endpoints.size() != 3) {
-            throw new IllegalArgumentException("a quorum has 1 or 3 controllers, but voterIds=" + endpoints.keySet());
+            throw new OperatorException("a quorum has 1 or 3 controllers, but voterIds=" + endpoints.keySet());
         }
         if (!endpoints.containsKey(localId)) {
-            throw new IllegalArgumentException("nodeId=" + localId + " is not in voterIds=" + endpoints.keySet());
+            throw new OperatorException("nodeId=" + localId + " is not in voterIds=" + endpoints.keySet());
         }
         Set<Integer> lostIds = settings.lostVoterIds();
         if (!endpoints.keySet().containsAll(lostIds) || lostIds.size() > endpoints.size() / 2) {
-            throw new IllegalArgumentException(
+            throw new OperatorException(
                     "lostVoterIds=" + lostIds + " is not a minority of voterIds=" + endpoints.keySet());
         }
     }

@@ -180,10 +180,15 @@ public final class RaftMetadataLog implements MetadataLog {
         @Override
         public PeerMessage.Status createStatus() {
             if (voter != null) {
-                return new PeerMessage.Status(true, voter.getState().term(), voter.getLastPosition(), getLeaderId());
+                return new PeerMessage.Status(
+                        true,
+                        voter.getState().term(),
+                        voter.getLastPosition(),
+                        getLeaderId(),
+                        context.store().hasPendingWrites());
             }
             RecoveredState state = Objects.requireNonNull(recovered);
-            return new PeerMessage.Status(false, state.term(), state.getLastPosition(), -1);
+            return new PeerMessage.Status(false, state.term(), state.getLastPosition(), -1, false);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
@@ -118,7 +119,7 @@ final class RecordFile implements Closeable {
         }
         int version = header.getInt();
         if (version != VERSION) {
-            throw new IOException(path + " has formatVersion=" + version + ", but this release reads " + VERSION);
+            throw new OperatorException(path + " has formatVersion=" + version + ", but this release reads " + VERSION);
         }
         return header.getLong();
     }

@@ -74,7 +74,7 @@ class FailoverTest {
 
     @Test
     void electsLeaderWhenSyncsTakeUpToTwoSeconds() {
-        for (int seed = 0; seed < 20; seed++) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
             TestQuorum quorum = TestQuorum.startThreeVoters(seed);
             List.of(1, 2, 3).forEach(id -> quorum.getNode(id).setMaxThreadDelayNanos(2_000_000_000));
             quorum.getNode(quorum.awaitLeaderId()).kill();

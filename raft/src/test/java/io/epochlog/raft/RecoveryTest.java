@@ -83,6 +83,33 @@ class RecoveryTest {
     }
 
     @Test
+    void restoresTwoEmptiedVotersFromThird() {
+        for (int seed = 0; seed < 50; seed++) {
+            TestQuorum quorum = TestQuorum.startThreeVoters(seed);
+            for (int nodeId : quorum.getOtherIds(1 + seed % 3)) {
+                quorum.getNode(nodeId).kill();
+                quorum.getNode(nodeId).getDisk().wipe();
+            }
+            quorum.startStoppedVoters();
+            quorum.commitEntries(1, 0);
+            quorum.awaitConvergence();
+        }
+    }
+
+    @Test
+    void ignoresChunkRequestForSnapshotLostInRestart() {
+        TestQuorum quorum = TestQuorum.startThreeVoters(1);
+        quorum.commitEntries(50, 0);
+        quorum.awaitConvergence();
+        restartEmptiedWithStalledDisk(
+                quorum, quorum.getOtherIds(quorum.awaitLeaderId()).getFirst(), 3_000);
+        quorum.getSimulation().runForMs(1_000);
+        restartEmptiedWithStalledDisk(quorum, quorum.awaitLeaderId(), 5_000);
+        quorum.awaitConvergence();
+        assertThat(quorum.sumCounter("raft_snapshot_installs_total")).isEqualTo(2);
+    }
+
+    @Test
     void waitsForDeadVoterUntilItIsDeclaredLost() {
         TestQuorum quorum = TestQuorum.startThreeVoters(1);
         quorum.getNode(3).losePower();
@@ -126,5 +153,14 @@ class RecoveryTest {
         assertThatThrownBy(() -> new TestQuorum(1, 2).startVoter(1)).hasMessageContaining("1 or 3 controllers");
         assertThatThrownBy(() -> new TestQuorum(1, 3).startVoter(4)).hasMessageContaining("nodeId=4 is not in");
         assertThatThrownBy(() -> new TestQuorum(1, 3).startVoter(1, 2, 3)).hasMessageContaining("not a minority");
+    }
+
+    private static void restartEmptiedWithStalledDisk(TestQuorum quorum, int nodeId, long stallMs) {
+        SimulatedNode node = quorum.getNode(nodeId);
+        node.kill();
+        node.getDisk().wipe();
+        quorum.startVoter(nodeId);
+        quorum.getSimulation().runUntil(() -> node.getDisk().exists(LogFile.PATH), 10);
+        node.stallLoops("raft", stallMs);
     }
 }

@@ -22,6 +22,15 @@ class ReplicationTest {
                 .hasMessageContaining("maxEntryBytes");
     }
 
+    @Test
+    void keepsLeaderWhileLargeEntryOccupiesSlowLink() {
+        TestQuorum quorum = TestQuorum.startThreeVoters(1);
+        int activationCount = quorum.getHistory().getActivationCount();
+        quorum.getSimulation().getNetwork().setBytesPerSecond(5 * MIB);
+        quorum.commitEntries(2, 10 * MIB);
+        assertThat(quorum.getHistory().getActivationCount()).isEqualTo(activationCount);
+    }
+
     /** {@code -Draft.snapshotMib} selects a larger snapshot. */
     @Test
     void transfersAndReloadsLargeSnapshot() {

@@ -1,0 +1,133 @@
+package io.epochlog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.raft.PeerMessage.Sequences;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.SimulatedDisk;
+import io.microraft.model.message.RaftMessage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class ParserFuzzTest {
+    private static final QuorumConfig CONFIG = new QuorumConfig(
+            1,
+            new TreeMap<>(Map.of(1, new Endpoint("a", 1), 2, new Endpoint("b", 2), 3, new Endpoint("c", 3))),
+            RaftSettings.DEFAULTS);
+    private static final LogPosition BASE = new LogPosition(2, 10);
+    private static final Sequences SEQUENCES = new Sequences(7, 8);
+    private static final List<PeerMessage> RAFT_MESSAGES = List.of(
+            new PeerMessage.Ballot(true, 3, BASE),
+            new PeerMessage.Ballot(false, 3, BASE),
+            new PeerMessage.BallotResult(true, 3, false),
+            new PeerMessage.BallotResult(false, 3, true),
+            new PeerMessage.Append(3, BASE, 9, createEntries(3), SEQUENCES),
+            new PeerMessage.AppendAccepted(3, 12, SEQUENCES),
+            new PeerMessage.AppendRejected(3, 12, 5, SEQUENCES),
+            new PeerMessage.SnapshotOffer(3, BASE, 0, null, SEQUENCES),
+            new PeerMessage.SnapshotOffer(3, BASE, 63, ByteBuffer.wrap(new byte[] {1, 2}), SEQUENCES),
+            new PeerMessage.ChunkRequest(3, 10, 4, SEQUENCES));
+
+    private final MessageConverter converter = new MessageConverter(CONFIG);
+
+    @Test
+    void roundTripsEveryRaftMessage() {
+        for (PeerMessage message : RAFT_MESSAGES) {
+            assertThat(converter.toPeerMessage(decodeMessage(encodeMessage(message)), 5))
+                    .isEqualTo(message);
+        }
+    }
+
+    @Test
+    void rejectsMutatedMessagesOnlyAsMalformed() {
+        RandomGenerator random = new SplittableRandom(1);
+        List<PeerMessage> messages = new ArrayList<>(RAFT_MESSAGES);
+        messages.add(new PeerMessage.Hello(List.of(1, 2, 3), new Endpoint("a", 1)));
+        messages.add(new PeerMessage.Status(true, 3, BASE, -1, false));
+        int rejectedCount = 0;
+        for (int iteration = 0; iteration < 50_000; iteration++) {
+            try {
+                decodeMessage(mutateBytes(encodeMessage(messages.get(random.nextInt(messages.size()))), random));
+            } catch (MalformedDataException e) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isBetween(10_000, 49_000);
+    }
+
+    @Test
+    void recoversPrefixFromMutatedFilesAndReportsDamage() throws IOException {
+        List<FileRecord.Entry> entries = createEntries(8);
+        Snapshot snapshot = new Snapshot(BASE, ByteBuffer.wrap(new byte[100]));
+        for (int seed = 0; seed < 3_000; seed++) {
+            RandomGenerator random = new SplittableRandom(seed);
+            SimulatedDisk disk = new SimulatedDisk(seed);
+            LogFile log = new LogFile(disk, CONFIG);
+            log.recoverState();
+            SnapshotFile.writeSnapshot(disk, snapshot);
+            log.compactLog(BASE);
+            for (FileRecord entry : entries) {
+                log.appendRecord(entry);
+            }
+            log.sync();
+            String path = random.nextBoolean() ? LogFile.PATH : SnapshotFile.PATH;
+            ByteBuffer mutated = mutateBytes(disk.readFile(path), random);
+            boolean changed = !mutated.equals(disk.readFile(path));
+            disk.replaceFile(path, mutated);
+
+            RecoveredState state = new LogFile(disk, CONFIG).recoverState();
+
+            assertThat(state.damaged()).isEqualTo(changed);
+            assertThat(state.snapshot()).isIn(snapshot, Snapshot.EMPTY);
+            assertThat(state.entries())
+                    .isEqualTo(entries.subList(0, state.entries().size()));
+        }
+    }
+
+    @Test
+    void refusesNewerFileFormat() throws IOException {
+        SimulatedDisk disk = new SimulatedDisk(1);
+        new LogFile(disk, CONFIG).recoverState();
+        ByteBuffer content = disk.readFile(LogFile.PATH).putInt(4, 2);
+        CRC32C checksum = new CRC32C();
+        checksum.update(new byte[Long.BYTES]);
+        checksum.update(content.slice(0, 16));
+        disk.replaceFile(LogFile.PATH, content.putInt(16, (int) checksum.getValue()));
+        assertThatThrownBy(new LogFile(disk, CONFIG)::recoverState).hasMessageContaining("formatVersion=2");
+    }
+
+    private RaftMessage decodeMessage(ByteBuffer bytes) {
+        return converter.toRaftMessage(
+                new VoterId(2), Envelope.decodeCopy(bytes).message());
+    }
+
+    private static ByteBuffer encodeMessage(PeerMessage message) {
+        return new Envelope(1, 2, 3, 4, message).encodeEnvelope();
+    }
+
+    private static List<FileRecord.Entry> createEntries(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> new FileRecord.Entry(
+                        new LogPosition(3, BASE.index() + number),
+                        number == 1 ? null : ByteBuffer.wrap(new byte[number])))
+                .toList();
+    }
+
+    private static ByteBuffer mutateBytes(ByteBuffer bytes, RandomGenerator random) {
+        for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
+            bytes.put(random.nextInt(bytes.limit()), (byte) random.nextInt());
+        }
+        return random.nextInt(4) == 0 ? bytes.limit(random.nextInt(bytes.limit())) : bytes;
+    }
+}
