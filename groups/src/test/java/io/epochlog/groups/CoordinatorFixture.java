@@ -1,0 +1,224 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.Simulation;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+
+/**
+ * A coordinator of one offsets partition in a simulation, with a fake controller. Requests and responses pass through the
+ * wire codec, which rejects fields that their version lacks.
+ */
+final class CoordinatorFixture {
+    static final GroupSettings SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 1_000_000, 4 << 20);
+    static final GroupSettings SMALL_LOG_SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 200, 1_000);
+    private static final BrokerIncarnation BROKER = new BrokerIncarnation(1, 1);
+    private static final PartitionState PARTITION =
+            new PartitionState(List.of(1), List.of(), BROKER, 0, 0, List.of(BROKER), null, -1, -1);
+
+    final Simulation simulation;
+    final SimulatedNode node;
+    final InMemoryLog log;
+    InMemoryLeader leader;
+    boolean controllerAvailable = true;
+
+    /** Committed metadata that the broker applies only when it asks for a refresh. */
+    final List<MetadataRecord> unappliedRecords = new ArrayList<>();
+
+    private final GroupSettings settings;
+    private MetadataImage image = MetadataImage.EMPTY;
+    private NodeRuntime runtime;
+    private GroupCoordinator coordinator;
+    private Consumer<MetadataUpdate> metadataListener;
+    private Consumer<PartitionLeader> leadershipListener;
+
+    CoordinatorFixture(long seed, GroupSettings settings) {
+        this.settings = settings;
+        simulation = new Simulation(seed);
+        node = simulation.getNode(1);
+        log = new InMemoryLog(simulation);
+        startBroker();
+        Endpoint endpoint = new Endpoint("broker-1", 9092);
+        applyRecords(List.of(new MetadataRecord.PutBroker(
+                new BrokerState(BROKER, new BrokerProfile(endpoint, endpoint, "", ""), true, false))));
+    }
+
+    /** Returns a fixture whose offsets topic exists. */
+    static CoordinatorFixture startCoordinator(long seed, GroupSettings settings) {
+        CoordinatorFixture fixture = new CoordinatorFixture(seed, settings);
+        fixture.call(new FindCoordinatorRequestData().setKey("group"), 3);
+        return fixture;
+    }
+
+    Uuid createTopic(String name, int partitionCount) {
+        UUID topicId = new UUID(
+                simulation.getRandom().nextLong(), simulation.getRandom().nextLong());
+        applyRecords(describeTopic(topicId, name, partitionCount));
+        return new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
+    }
+
+    void deleteTopic(String name) {
+        applyRecords(
+                List.of(new MetadataRecord.RemoveTopic(image.findTopic(name).id())));
+    }
+
+    static List<MetadataRecord> describeTopic(UUID topicId, String name, int partitionCount) {
+        List<MetadataRecord> records = new ArrayList<>();
+        records.add(new MetadataRecord.PutTopic(topicId, name, TopicConfig.DEFAULTS));
+        for (int index = 0; index < partitionCount; index++) {
+            records.add(new MetadataRecord.PutPartition(new PartitionId(topicId, index), PARTITION));
+        }
+        return records;
+    }
+
+    void applyRecords(List<MetadataRecord> records) {
+        MetadataImage previousImage = image;
+        image = image.applyRecords(image.getIndex() + 1, records);
+        metadataListener.accept(new MetadataUpdate(previousImage, image, records));
+    }
+
+    /** Starts a new leadership whose high watermark is as stale as it can be. */
+    void electLeader() {
+        log.highWatermark = log.startOffset;
+        leader = new InMemoryLeader(
+                runtime.loop(),
+                new PartitionId(image.findTopic(Topic.OFFSETS_TOPIC_NAME).id(), 0),
+                log);
+        leadershipListener.accept(leader.adapter);
+    }
+
+    void failOver() {
+        leader.endLeadership();
+        electLeader();
+    }
+
+    /** Replaces the process. No request may be pending. */
+    void restartBroker() {
+        node.kill();
+        startBroker();
+        electLeader();
+    }
+
+    long getCount(String metricName) {
+        return node.getMetrics().getCount(metricName);
+    }
+
+    @SuppressWarnings("unchecked")
+    <T extends ApiMessage> void send(ApiMessage request, int requestVersion, Consumer<T> callback) {
+        ApiKeys api = ApiKeys.forId(request.apiKey());
+        short version = (short) requestVersion;
+        RequestContext context = new RequestContext(
+                new RequestHeader(api, version, "client", 0),
+                "connection",
+                InetAddress.getLoopbackAddress(),
+                KafkaPrincipal.ANONYMOUS,
+                new ListenerName("client"),
+                SecurityProtocol.PLAINTEXT,
+                ClientInformation.EMPTY,
+                false);
+        ApiMessage decodedRequest = copyMessage(request, api.messageType.newRequest(), version);
+        int[] responseCount = {0};
+        runtime.loop()
+                .execute(() -> coordinator.handleRequest(context, decodedRequest, response -> {
+                    assertThat(++responseCount[0]).isOne();
+                    callback.accept((T) copyMessage(response, api.messageType.newResponse(), version));
+                }));
+    }
+
+    <T extends ApiMessage> CompletableFuture<T> send(ApiMessage request, int version) {
+        CompletableFuture<T> response = new CompletableFuture<>();
+        this.<T>send(request, version, response::complete);
+        return response;
+    }
+
+    <T extends ApiMessage> T call(ApiMessage request, int version) {
+        return awaitResponse(this.<T>send(request, version));
+    }
+
+    <T> T awaitResponse(CompletableFuture<T> response) {
+        simulation.runUntil(response::isDone, 60_000);
+        return response.join();
+    }
+
+    public MetadataImage getImage() {
+        return image;
+    }
+
+    public void addMetadataListener(Consumer<MetadataUpdate> listener) {
+        metadataListener = listener;
+    }
+
+    public void addLeadershipListener(Consumer<PartitionLeader> listener) {
+        leadershipListener = listener;
+    }
+
+    public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
+        if (!controllerAvailable) {
+            runtime.loop()
+                    .scheduleMs(
+                            timeoutMs,
+                            () -> callback.accept(
+                                    new ControllerReply.Failure(ControllerError.TIMED_OUT, "No controller.")));
+            return;
+        }
+        runtime.loop().scheduleMs(1, () -> {
+            if (request instanceof ControllerRequest.CreateTopic create) {
+                applyRecords(describeTopic(create.topicId(), create.name(), create.partitionCount()));
+                electLeader();
+            } else if (!unappliedRecords.isEmpty()) {
+                applyRecords(List.copyOf(unappliedRecords));
+                unappliedRecords.clear();
+            }
+            callback.accept(new ControllerReply.Success());
+        });
+    }
+
+    private void startBroker() {
+        runtime = node.start();
+        coordinator = new GroupCoordinator(
+                runtime,
+                settings,
+                PartialFakes.adaptTo(ControllerChannel.class, this),
+                PartialFakes.adaptTo(LocalReplicas.class, this));
+    }
+
+    private static ApiMessage copyMessage(ApiMessage source, ApiMessage target, short version) {
+        target.read(MessageUtil.toByteBufferAccessor(source, version), version);
+        return target;
+    }
+}

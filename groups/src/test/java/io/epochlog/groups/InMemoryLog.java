@@ -1,0 +1,71 @@
+package io.epochlog.groups;
+
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.testkit.Simulation;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The replicated log of the offsets partition, which outlives its leaders. Each batch has one offset. */
+final class InMemoryLog {
+    private final Simulation simulation;
+    private final NavigableMap<Long, ByteBuffer> batches = new TreeMap<>();
+    long startOffset;
+    long endOffset;
+    long highWatermark;
+    long committedOffset;
+    int largestBatchBytes;
+    boolean readsFail;
+
+    InMemoryLog(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    long appendBatch(ByteBuffer batch) {
+        BatchHeader.assignPosition(batch, batch.position(), endOffset, 0);
+        largestBatchBytes = Math.max(largestBatchBytes, batch.remaining());
+        batches.put(endOffset, batch);
+        return endOffset++;
+    }
+
+    void dropUncommittedBatches() {
+        batches.tailMap(committedOffset, true).clear();
+        endOffset = committedOffset;
+    }
+
+    /** Keeps the batches, so that a test can load from an earlier start, as a follower that missed this call would. */
+    void advanceStart(long offset) {
+        startOffset = Math.max(startOffset, offset);
+    }
+
+    void discardBatchesBelowStart() {
+        batches.headMap(startOffset, false).clear();
+    }
+
+    public long getSizeBytes() {
+        return batches.tailMap(startOffset, true).values().stream()
+                .mapToLong(ByteBuffer::remaining)
+                .sum();
+    }
+
+    public long getLogStartOffset() {
+        return startOffset;
+    }
+
+    public long getHighWatermark() {
+        return highWatermark;
+    }
+
+    public void read(long offset, long readEndOffset, int maxBytes, Consumer<ByteBuffer> callback) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (ByteBuffer batch : batches.subMap(offset, readEndOffset).values()) {
+            if (readsFail || (bytes.size() > 0 && bytes.size() + batch.remaining() > maxBytes)) {
+                break;
+            }
+            bytes.write(batch.array(), batch.arrayOffset() + batch.position(), batch.remaining());
+        }
+        simulation.scheduleNanos(100_000, () -> callback.accept(ByteBuffer.wrap(bytes.toByteArray())));
+    }
+}
