@@ -15,7 +15,7 @@ sealed interface FileRecord {
     @WireTag(2)
     record Term(int term) implements FileRecord {}
 
-    /** Replaces the entries from its index on. The entry with which a leader opens its term has no payload. */
+    /** Replaces the entries from its index on. An entry that opens a term or pads the log has no payload. */
     @WireTag(3)
     record Entry(LogPosition position, @Nullable ByteBuffer payload) implements FileRecord {}
 

@@ -42,7 +42,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     private final StateMachineAdapter stateMachine;
     private final RaftNodeImpl node;
     private final ElectionPolicy elections;
-    private final ProposalQueue proposals = new ProposalQueue();
+    private final ProposalQueue proposals;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Set<Integer> joinedPeerIds = new HashSet<>();
     private final PacedTask proposalTask;
@@ -54,6 +54,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
         loop = context.runtime().loop();
         clock = new ScaledClock(loop, context.config().settings());
         converter = new MessageConverter(context.config());
+        proposals = new ProposalQueue(context.config().settings());
         proposalTask = new PacedTask(loop, 0, () -> runTask(() -> {}));
         ineligibleCounter = context.runtime()
                 .metrics()
@@ -219,7 +220,9 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
                 tasks.remove().run();
             }
             stateMachine.deliverEvents();
-            proposals.submitNextProposal(node, stateMachine.getActiveTerm()).ifPresent(this::awaitAcceptance);
+            proposals
+                    .submitNextProposal(node, stateMachine.getActiveTerm(), stateMachine.getBytesSinceSnapshot())
+                    .ifPresent(this::awaitAcceptance);
         } while (!tasks.isEmpty());
         draining = false;
     }

@@ -2,6 +2,7 @@ package io.epochlog.raft;
 
 import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -19,8 +20,13 @@ final class ProposalQueue {
 
     private final ArrayDeque<ByteBuffer> entries = new ArrayDeque<>();
     private final List<Runnable> confirmations = new ArrayList<>();
+    private final RaftSettings settings;
     private int activeTerm = -1;
     private boolean queryInProgress;
+
+    ProposalQueue(RaftSettings settings) {
+        this.settings = settings;
+    }
 
     void addEntry(int term, ByteBuffer entry) {
         switchActivation(term);
@@ -33,15 +39,18 @@ final class ProposalQueue {
     }
 
     /** Passes one proposal to {@code node}, which is active in {@code term} unless that is -1. */
-    Optional<CompletableFuture<?>> submitNextProposal(RaftNodeImpl node, int term) {
+    Optional<CompletableFuture<?>> submitNextProposal(RaftNodeImpl node, int term, long bytesSinceSnapshot) {
         switchActivation(term);
         if (term < 0) {
             return Optional.empty();
         }
         RaftState state = node.state();
-        if (!entries.isEmpty()
-                && state.log().lastLogOrSnapshotIndex() - state.commitIndex() < MAX_UNCOMMITTED_ENTRIES) {
+        boolean hasRoom = state.log().lastLogOrSnapshotIndex() - state.commitIndex() < MAX_UNCOMMITTED_ENTRIES;
+        if (hasRoom && !entries.isEmpty()) {
             return Optional.of(node.replicate(entries.remove()));
+        }
+        if (hasRoom && isPaddingNeeded(state.log(), bytesSinceSnapshot)) {
+            return Optional.of(node.replicate(RaftModels.NO_OPERATION));
         }
         if (confirmations.isEmpty() || queryInProgress) {
             return Optional.empty();
@@ -54,6 +63,15 @@ final class ProposalQueue {
             callbacks.forEach(Runnable::run);
         };
         return Optional.of(node.query(completion, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+    }
+
+    /**
+     * MicroRaft keeps its log in memory and takes snapshots at multiples of an entry count. A snapshot at another index
+     * can corrupt its ring buffer, so the leader bounds the memory by padding the log up to the next multiple.
+     */
+    private boolean isPaddingNeeded(RaftLog log, long bytesSinceSnapshot) {
+        return bytesSinceSnapshot >= settings.snapshotIntervalBytes()
+                && log.lastLogOrSnapshotIndex() < log.snapshotIndex() + settings.snapshotIntervalEntries();
     }
 
     private void switchActivation(int term) {

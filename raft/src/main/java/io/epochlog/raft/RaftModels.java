@@ -18,8 +18,8 @@ final class RaftModels {
     static final String GROUP_ID = "metadata";
     static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
-    /** The operation with which a leader opens its term. Every other operation in the log is a {@link ByteBuffer}. */
-    static final Object NEW_TERM_OPERATION = "new term";
+    /** Opens a term or pads the log. Every other operation in the log is a {@link ByteBuffer}. */
+    static final Object NO_OPERATION = "no operation";
 
     private RaftModels() {}
 
@@ -40,7 +40,7 @@ final class RaftModels {
         return FACTORY.createLogEntryBuilder()
                 .setTerm(record.position().term())
                 .setIndex(record.position().index())
-                .setOperation(record.payload() == null ? NEW_TERM_OPERATION : record.payload())
+                .setOperation(record.payload() == null ? NO_OPERATION : record.payload())
                 .build();
     }
 

@@ -10,6 +10,7 @@ import java.util.TreeSet;
  * @param heartbeatIntervalMs time between heartbeats; election and retransmission timeouts are multiples of it
  * @param missedHeartbeatLimit heartbeat intervals without a message after which a leader is replaced
  * @param snapshotIntervalEntries entries between snapshots; equal on all voters and for the life of the cluster
+ * @param snapshotIntervalBytes entry bytes after which a snapshot is taken sooner
  * @param maxBatchBytes payload of one replication request, which always has room for one entry
  * @param lostVoterIds voters that the operator has declared lost: a starting voter does not wait for them
  */
@@ -17,9 +18,11 @@ public record RaftSettings(
         int heartbeatIntervalMs,
         int missedHeartbeatLimit,
         int snapshotIntervalEntries,
+        int snapshotIntervalBytes,
         int maxBatchBytes,
         Set<Integer> lostVoterIds) {
-    public static final RaftSettings DEFAULTS = new RaftSettings(100, 4, 4096, 1024 * 1024, Set.of());
+    public static final RaftSettings DEFAULTS =
+            new RaftSettings(100, 4, 4096, 128 * 1024 * 1024, 1024 * 1024, Set.of());
 
     /** Limit on the size of one entry. */
     public static final int MAX_ENTRY_BYTES = 32 * 1024 * 1024;
@@ -28,17 +31,29 @@ public record RaftSettings(
         checkRange("heartbeatIntervalMs", heartbeatIntervalMs, 1, 10_000);
         checkRange("missedHeartbeatLimit", missedHeartbeatLimit, 2, 1_000);
         checkRange("snapshotIntervalEntries", snapshotIntervalEntries, 2, 1_000_000);
+        checkRange("snapshotIntervalBytes", snapshotIntervalBytes, 1, Integer.MAX_VALUE);
         checkRange("maxBatchBytes", maxBatchBytes, 1, MAX_ENTRY_BYTES);
         lostVoterIds = Collections.unmodifiableSet(new TreeSet<>(lostVoterIds));
     }
 
     public RaftSettings withLostVoterIds(Set<Integer> voterIds) {
         return new RaftSettings(
-                heartbeatIntervalMs, missedHeartbeatLimit, snapshotIntervalEntries, maxBatchBytes, voterIds);
+                heartbeatIntervalMs,
+                missedHeartbeatLimit,
+                snapshotIntervalEntries,
+                snapshotIntervalBytes,
+                maxBatchBytes,
+                voterIds);
     }
 
     public RaftSettings withSnapshotIntervalEntries(int entryCount) {
-        return new RaftSettings(heartbeatIntervalMs, missedHeartbeatLimit, entryCount, maxBatchBytes, lostVoterIds);
+        return new RaftSettings(
+                heartbeatIntervalMs,
+                missedHeartbeatLimit,
+                entryCount,
+                snapshotIntervalBytes,
+                maxBatchBytes,
+                lostVoterIds);
     }
 
     long getLeaderTimeoutMs() {

@@ -30,6 +30,7 @@ final class StateMachineAdapter implements StateMachine {
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
     private int queuedActiveTerm = INACTIVE;
     private int activeTerm = INACTIVE;
+    private long bytesSinceSnapshot;
     private boolean caughtUp;
 
     StateMachineAdapter(
@@ -56,6 +57,10 @@ final class StateMachineAdapter implements StateMachine {
         return activeTerm;
     }
 
+    long getBytesSinceSnapshot() {
+        return bytesSinceSnapshot;
+    }
+
     boolean isCaughtUp() {
         return caughtUp;
     }
@@ -71,8 +76,9 @@ final class StateMachineAdapter implements StateMachine {
         RaftState state = stateSource.get();
         int entryTerm = state.log().getLogEntry(commitIndex).getTerm();
         if (operation instanceof ByteBuffer payload) {
+            bytesSinceSnapshot += payload.remaining();
             events.add(() -> listener.applyEntry(commitIndex, payload.slice()));
-        } else if (state.role() == RaftRole.LEADER && entryTerm == state.term()) {
+        } else if (state.role() == RaftRole.LEADER && entryTerm == state.term() && queuedActiveTerm == INACTIVE) {
             queuedActiveTerm = entryTerm;
             events.add(() -> activateListener(entryTerm));
         }
@@ -85,6 +91,7 @@ final class StateMachineAdapter implements StateMachine {
         LogPosition position = RaftModels.getPosition(stateSource.get().log().getLogEntry(commitIndex));
         List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices();
         slices.forEach(chunkConsumer);
+        bytesSinceSnapshot = 0;
         events.add(() -> {
             Supplier<ByteBuffer> serializer = listener.captureSnapshot();
             store.persistLocalSnapshot(
@@ -99,6 +106,7 @@ final class StateMachineAdapter implements StateMachine {
         LogPosition position = RaftModels.getPosition(stateSource.get().log().snapshotEntry());
         ByteBuffer bytes = SnapshotSlice.joinSlices(
                 chunks.stream().map(SnapshotSlice.class::cast).toList());
+        bytesSinceSnapshot = 0;
         if (commitIndex > storedSnapshotIndex) {
             installCounter.increment();
             store.persistReceivedSnapshot(new Snapshot(position, bytes));
@@ -109,7 +117,7 @@ final class StateMachineAdapter implements StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return RaftModels.NEW_TERM_OPERATION;
+        return RaftModels.NO_OPERATION;
     }
 
     /** R13: an entry of the fence term or later follows everything that was committed before this process started. */

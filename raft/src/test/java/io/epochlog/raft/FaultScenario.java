@@ -29,7 +29,8 @@ final class FaultScenario {
 
     FaultScenario(long seed) {
         random = new SplittableRandom(seed).split();
-        RaftSettings settings = new RaftSettings(100, 4, 2 + random.nextInt(60), 1 + random.nextInt(4_000), Set.of());
+        RaftSettings settings = new RaftSettings(
+                100, 4, 2 + random.nextInt(60), 1 + random.nextInt(20_000), 1 + random.nextInt(4_000), Set.of());
         quorum = new TestQuorum(seed, 3, settings, 8 + random.nextInt(2_000));
         simulation = quorum.getSimulation();
         network = simulation.getNetwork();

@@ -3,6 +3,7 @@ package io.epochlog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
@@ -47,6 +48,19 @@ class ReplicationTest {
         quorum.awaitConvergence();
         assertThat(quorum.getNode(2).getMetrics().getCount("raft_snapshot_installs_total"))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void compactsLogAfterFewLargeEntries() {
+        TestQuorum quorum = new TestQuorum(1, 3, new RaftSettings(100, 4, 4096, MIB, MIB, Set.of()), 8);
+        quorum.startStoppedVoters();
+        quorum.commitEntries(2, MIB / 2);
+        quorum.getSimulation().runForMs(500);
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            assertThat(quorum.getNode(nodeId).getDisk().getUsedBytes()).isLessThan(1_000);
+            assertThat(quorum.getNode(nodeId).getMetrics().readGauge("raft_commit_index"))
+                    .isEqualTo(4096);
+        }
     }
 
     @Test
