@@ -9,6 +9,11 @@
   <artifactId>epochlog-bench</artifactId>
   <dependencies>
     <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-launcher</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>
@@ -19,6 +24,11 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-rng-sampling</artifactId>
+      <version>1.7</version>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.bench.BenchCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Option;
         versionProvider = EpochlogCommand.VersionProvider.class,
         subcommands = {
             ClusterCommand.class,
+            BenchCommand.class,
             TopicCommand.class,
             GroupCommand.class,
             ProduceCommand.class,

@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.bench.BenchException;
 import io.epochlog.launcher.JvmShutdown;
 import io.epochlog.launcher.LauncherException;
 import java.io.IOException;
@@ -50,7 +51,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
             return describeFailure(cause);
         }
         return switch (failure) {
-            case CommandException _, LauncherException _ -> String.valueOf(failure.getMessage());
+            case CommandException _, BenchException _, LauncherException _ -> String.valueOf(failure.getMessage());
             case TimeoutException _ -> "the cluster did not answer in time (see --timeout): " + failure.getMessage();
             case KafkaException _ ->
                 Objects.requireNonNullElse(

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
 /** Runs a short helper program to completion. */
-final class ExternalCommand {
+public final class ExternalCommand {
     record Result(int exitCode, String output) {}
 
     private ExternalCommand() {}
@@ -21,7 +21,7 @@ final class ExternalCommand {
         }
     }
 
-    static void runChecked(String... command) {
+    public static void runChecked(String... command) {
         Result result = runCommand(command);
         if (result.exitCode() != 0) {
             throw new LauncherException("'%s' exited with status %d: %s"

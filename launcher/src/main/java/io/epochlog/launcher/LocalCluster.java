@@ -25,9 +25,15 @@ public final class LocalCluster {
     private final ClusterDirectory directory;
     private final ManifestFile manifestFile;
     private final ProcessLifetime lifetime;
+    private final NodeProgram program;
 
     /** {@code lifetime} applies to the nodes that this instance starts. */
     public LocalCluster(Path directory, ProcessLifetime lifetime) {
+        this(directory, lifetime, new EpochlogProgram());
+    }
+
+    LocalCluster(Path directory, ProcessLifetime lifetime, NodeProgram program) {
+        this.program = program;
         this.directory = new ClusterDirectory(directory);
         this.manifestFile = new ManifestFile(this.directory);
         this.lifetime = lifetime;
@@ -281,7 +287,7 @@ public final class LocalCluster {
             try {
                 for (NodeSpec node : nodes) {
                     if (!processes.containsKey(node.id())) {
-                        started.add(NodeSpawner.spawnNode(directory, manifest.spec(), node, lifetime));
+                        started.add(NodeSpawner.spawnNode(directory, manifest.spec(), node, lifetime, program));
                         processes.put(node.id(), started.getLast().process());
                     }
                 }

@@ -13,9 +13,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Starts node processes with this JVM's executable and class path. Thread-safe. */
+/** Starts node processes with this JVM's executable. Thread-safe. */
 final class NodeSpawner {
-    private static final String MAIN_CLASS = "io.epochlog.server.ServerMain";
 
     /** The parent-death signal fires when the parent thread exits, so one permanent thread starts all nodes. */
     private static final ExecutorService PARENT_THREAD = Executors.newSingleThreadExecutor(
@@ -23,13 +22,14 @@ final class NodeSpawner {
 
     private NodeSpawner() {}
 
-    static StartingNode spawnNode(ClusterDirectory directory, ClusterSpec spec, NodeSpec node, ProcessLifetime lifetime)
+    static StartingNode spawnNode(
+            ClusterDirectory directory, ClusterSpec spec, NodeSpec node, ProcessLifetime lifetime, NodeProgram program)
             throws IOException {
         Path logFile = directory.getLogFile(node.id());
         Files.createDirectories(logFile.getParent());
         Files.createDirectories(directory.getDataDirectory(node.id()));
         long logStartPosition = Files.exists(logFile) ? Files.size(logFile) : 0;
-        ProcessBuilder builder = new ProcessBuilder(buildCommand(directory, spec, node, lifetime))
+        ProcessBuilder builder = new ProcessBuilder(buildCommand(directory, spec, node, lifetime, program))
                 .directory(directory.root().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
@@ -37,7 +37,8 @@ final class NodeSpawner {
         try {
             long pid = CompletableFuture.supplyAsync(() -> startProcess(builder), PARENT_THREAD)
                     .join();
-            return new StartingNode(node, NodeProcess.identifyProcess(pid), logFile, logStartPosition);
+            return new StartingNode(
+                    node, NodeProcess.identifyProcess(pid), logFile, logStartPosition, program.hasMetricsPort());
         } catch (CompletionException e) {
             throw new LauncherException("cannot start " + node, Objects.requireNonNullElse(e.getCause(), e));
         }
@@ -45,7 +46,8 @@ final class NodeSpawner {
 
     /** Every program before {@code java} replaces itself by exec, so the child's pid is the node's pid. */
     static List<String> buildCommand(
-            ClusterDirectory directory, ClusterSpec spec, NodeSpec node, ProcessLifetime lifetime) {
+            ClusterDirectory directory, ClusterSpec spec, NodeSpec node, ProcessLifetime lifetime, NodeProgram program)
+            throws IOException {
         // In its own session, a node receives neither the terminal's SIGINT nor its SIGHUP.
         List<String> command = new ArrayList<>(List.of("setsid"));
         if (lifetime == ProcessLifetime.ATTACHED) {
@@ -56,15 +58,7 @@ final class NodeSpawner {
             command.addAll(List.of("taskset", "--cpu-list", spec.brokerCpus().get(node.id())));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("@"
-                + Installation.getHomeDirectory()
-                        .resolve("config/" + node.role().getName() + ".jvm-options"));
-        command.addAll(spec.jvmOptions());
-        command.addAll(List.of(
-                "-cp",
-                Installation.getClassPath(),
-                MAIN_CLASS,
-                directory.getConfigFile(node.id()).toString()));
+        command.addAll(program.prepareNode(directory, spec, node));
         return command;
     }
 

@@ -7,18 +7,23 @@ import java.net.URI;
 import java.nio.file.Path;
 
 /** A node between its start and its readiness. Its output begins at {@code logStartPosition} of {@code logFile}. */
-record StartingNode(NodeSpec node, NodeProcess process, Path logFile, long logStartPosition) {
+record StartingNode(NodeSpec node, NodeProcess process, Path logFile, long logStartPosition, boolean hasMetricsPort) {
     private static final int PROBE_TIMEOUT_MS = 2_000;
     private static final int REPORTED_LINE_COUNT = 5;
 
     boolean isListening() {
-        return process.isListening(node.listPorts());
+        return process.isListening(node.listPorts().stream()
+                .filter(port -> hasMetricsPort || port != node.metricsPort())
+                .toList());
     }
 
     /** Checks the owner of the ports first, so that another cluster's node cannot answer for this one. */
     boolean isReady() {
         if (!isListening()) {
             return false;
+        }
+        if (!hasMetricsPort) {
+            return true;
         }
         try {
             URI uri = URI.create("http://" + node.host() + ":" + node.metricsPort() + "/health/ready");

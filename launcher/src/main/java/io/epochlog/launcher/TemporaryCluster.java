@@ -14,13 +14,17 @@ public final class TemporaryCluster implements AutoCloseable {
     private final Thread shutdownHook = new Thread(this::deleteCluster, "temporary-cluster-cleanup");
     private boolean isDeleted;
 
-    private TemporaryCluster(Path directory, PortRange ports) {
-        this.cluster = new LocalCluster(directory, ProcessLifetime.ATTACHED);
+    private TemporaryCluster(Path directory, PortRange ports, NodeProgram program) {
+        this.cluster = new LocalCluster(directory, ProcessLifetime.ATTACHED, program);
         this.ports = ports;
     }
 
     /** Starts {@code spec} in a new child of {@code parentDirectory}. The base port of {@code spec} is ignored. */
     public static TemporaryCluster start(Path parentDirectory, ClusterSpec spec) {
+        return start(parentDirectory, spec, new EpochlogProgram());
+    }
+
+    public static TemporaryCluster start(Path parentDirectory, ClusterSpec spec, NodeProgram program) {
         spec.validateLayout();
         Path directory;
         try {
@@ -29,7 +33,8 @@ public final class TemporaryCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new LauncherException("cannot create a directory in " + parentDirectory, e);
         }
-        TemporaryCluster temporary = new TemporaryCluster(directory, PortRange.reservePorts(spec.countPorts()));
+        TemporaryCluster temporary =
+                new TemporaryCluster(directory, PortRange.reservePorts(spec.countPorts()), program);
         Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
         try {
             temporary.cluster.startCluster(spec.withBasePort(temporary.ports.getBasePort()));

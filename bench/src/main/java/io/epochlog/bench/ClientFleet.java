@@ -1,0 +1,85 @@
+package io.epochlog.bench;
+
+import io.epochlog.bench.client.ClientPool;
+import io.epochlog.bench.client.ConsumerTask;
+import io.epochlog.bench.client.ProducerTask;
+import io.epochlog.bench.client.RunContext;
+import io.epochlog.bench.client.stock.StockClientPool;
+import io.epochlog.bench.workload.ProducerSchedule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
+
+/** The clients of one process: selects this shard's tasks and distributes them over the client implementations. */
+final class ClientFleet implements AutoCloseable {
+    private final RunContext context;
+    private final BenchOptions options;
+    private final ClientPool stockPool;
+    private final ClientPool lightPool;
+    private final List<ProducerTask> producers = new ArrayList<>();
+    private final List<ConsumerTask> consumers = new ArrayList<>();
+
+    ClientFleet(RunContext context, BenchOptions options) {
+        this.context = context;
+        this.options = options;
+        stockPool = new StockClientPool(context);
+        lightPool = stockPool;
+    }
+
+    void startProducers() {
+        selectIndexes(context.workload().topology().producerCount())
+                .forEach(index -> producers.add(new ProducerTask(context, index)));
+        distribute(producers, stockPool::startProducers, lightPool::startProducers);
+    }
+
+    void startGroup(int groupIndex) {
+        List<ConsumerTask> tasks = selectIndexes(context.workload().topology().consumerCount())
+                .mapToObj(index -> new ConsumerTask(context, groupIndex, index))
+                .toList();
+        consumers.addAll(tasks);
+        distribute(tasks, stockPool::startConsumers, lightPool::startConsumers);
+    }
+
+    boolean hasSentEverything() {
+        return producers.stream().allMatch(producer -> producer.getNextTimeUs() == ProducerSchedule.FINISHED);
+    }
+
+    /** Returns each consumer's number of partitions. */
+    List<Integer> getAssignedCounts() {
+        return consumers.stream().map(ConsumerTask::getAssignedCount).toList();
+    }
+
+    String describe() {
+        return switch (options.stockClientLimit()) {
+            case BenchOptions.ALL_STOCK -> "stock Java";
+            case 0 -> "light";
+            default -> "light and stock Java";
+        };
+    }
+
+    @Override
+    public void close() {
+        try (ClientPool _ = stockPool) {
+            lightPool.close();
+        }
+    }
+
+    private <T> void distribute(List<T> tasks, Consumer<List<T>> stockStarter, Consumer<List<T>> lightStarter) {
+        int stockCount = Math.min(options.stockClientLimit(), tasks.size());
+        try {
+            if (stockCount < tasks.size()) {
+                lightStarter.accept(tasks.subList(stockCount, tasks.size()));
+            }
+            stockStarter.accept(tasks.subList(0, stockCount));
+        } catch (KafkaException e) {
+            throw new BenchException("cannot create the clients", e);
+        }
+    }
+
+    private IntStream selectIndexes(int clientCount) {
+        Shard shard = options.shard();
+        return IntStream.range(0, clientCount).filter(index -> shard == null || index % shard.count() == shard.index());
+    }
+}

@@ -1,0 +1,40 @@
+package io.epochlog.bench;
+
+import io.epochlog.bench.cluster.CpuAffinity;
+import io.epochlog.bench.cluster.KafkaProgram;
+import io.epochlog.bench.cluster.SystemKind;
+import io.epochlog.bench.report.BenchReport;
+import io.epochlog.bench.workload.Workload;
+import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.launcher.EpochlogProgram;
+import io.epochlog.launcher.NodeProgram;
+import io.epochlog.launcher.TemporaryCluster;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs workloads on clusters that it starts and removes.
+ *
+ * @param workDirectory the parent of each cluster's temporary directory
+ * @param kafkaLibraries the directory of Kafka's jars, or null to download them
+ */
+public record LocalBench(
+        Path workDirectory, @Nullable Path kafkaLibraries, int stockClientLimit, Consumer<String> progress) {
+    /** Runs {@code workload} on a new cluster with the CPU lists and settings of {@code spec}. */
+    public BenchReport runWorkload(Workload workload, SystemKind system, ClusterSpec spec) {
+        NodeProgram program = system == SystemKind.EPOCHLOG
+                ? new EpochlogProgram()
+                : new KafkaProgram(
+                        kafkaLibraries != null ? kafkaLibraries : KafkaProgram.downloadLibraries(progress),
+                        system == SystemKind.KAFKA_FSYNC);
+        int brokerCount = workload.topology().brokerCount();
+        progress.accept("starting " + system.getLabel() + " with " + brokerCount + " brokers");
+        try (CpuAffinity _ = new CpuAffinity(spec.brokerCpus());
+                TemporaryCluster cluster =
+                        TemporaryCluster.start(workDirectory, spec.withBrokerCount(brokerCount), program)) {
+            BenchOptions options = BenchOptions.forCluster(cluster.getCluster()).withStockClientLimit(stockClientLimit);
+            return new BenchRun(workload, options, progress).run();
+        }
+    }
+}

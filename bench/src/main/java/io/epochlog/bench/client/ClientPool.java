@@ -1,0 +1,16 @@
+package io.epochlog.bench.client;
+
+import java.util.List;
+
+/** An implementation of producers and consumers. Called by the thread that runs the benchmark. */
+public interface ClientPool extends AutoCloseable {
+    /** Starts producers, which send each record once the run's clock reaches its intended time. */
+    void startProducers(List<ProducerTask> tasks);
+
+    /** Starts consumers, which join their groups at once. Returns without waiting for them. */
+    void startConsumers(List<ConsumerTask> tasks);
+
+    /** Stops all clients. No task is called afterwards. */
+    @Override
+    void close();
+}

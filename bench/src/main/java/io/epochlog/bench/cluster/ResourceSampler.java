@@ -1,0 +1,46 @@
+package io.epochlog.bench.cluster;
+
+import io.epochlog.bench.measure.Measurements;
+import io.epochlog.bench.measure.ProcessMonitor;
+import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.NodeSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Samples the brokers, the controllers and this process. Owned by the thread that runs the benchmark. */
+public final class ResourceSampler {
+    private final @Nullable LocalCluster cluster;
+    private final List<ProcessMonitor> brokers = new ArrayList<>();
+    private final List<ProcessMonitor> controllers = new ArrayList<>();
+    private final ProcessMonitor clients = new ProcessMonitor();
+
+    public ResourceSampler(@Nullable LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public void sample() {
+        clients.sample(OptionalLong.of(ProcessHandle.current().pid()));
+        if (cluster != null) {
+            sampleAll(cluster, cluster.getBrokers(), brokers);
+            sampleAll(cluster, cluster.getControllers(), controllers);
+        }
+    }
+
+    public Measurements.Resources getResources() {
+        return new Measurements.Resources(
+                brokers.stream().map(ProcessMonitor::getUsage).toList(),
+                controllers.stream().map(ProcessMonitor::getUsage).toList(),
+                clients.getUsage());
+    }
+
+    private static void sampleAll(LocalCluster cluster, List<NodeSpec> nodes, List<ProcessMonitor> monitors) {
+        for (int index = 0; index < nodes.size(); index++) {
+            if (index == monitors.size()) {
+                monitors.add(new ProcessMonitor());
+            }
+            monitors.get(index).sample(cluster.getPid(nodes.get(index).id()));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.epochlog.bench.cluster;
+
+import io.epochlog.bench.BenchException;
+import io.epochlog.bench.client.ClientProperties;
+import io.epochlog.bench.client.RunNames;
+import io.epochlog.bench.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+
+/** Creates, inspects and deletes the topics of one run through the Kafka admin API. */
+public final class TopicAdmin implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(20);
+    private static final int REPLICATION_FACTOR = 3;
+    /** Kafka refuses a CreateTopics request with more than 10,000 metadata records. */
+    private static final int PARTITIONS_PER_REQUEST = 5000;
+
+    private final Workload workload;
+    private final String bootstrapServers;
+    private final RunNames names;
+    private final Admin admin;
+
+    public TopicAdmin(Workload workload, String bootstrapServers, RunNames names) {
+        this.workload = workload;
+        this.bootstrapServers = bootstrapServers;
+        this.names = names;
+        try {
+            admin = Admin.create(ClientProperties.createForAdmin(workload, bootstrapServers));
+        } catch (KafkaException e) {
+            throw new BenchException("cannot connect to " + bootstrapServers, e);
+        }
+    }
+
+    public int getBrokerCount() {
+        DescribeClusterOptions options = new DescribeClusterOptions().timeoutMs((int) CONNECT_TIMEOUT.toMillis());
+        return await(
+                        "connect to " + bootstrapServers,
+                        admin.describeCluster(options).nodes(),
+                        OPERATION_TIMEOUT)
+                .size();
+    }
+
+    public void createTopics() {
+        Workload.Topology topology = workload.topology();
+        int replicationFactor = Math.min(REPLICATION_FACTOR, topology.brokerCount());
+        Map<String, String> settings =
+                new TreeMap<>(Map.of("min.insync.replicas", Integer.toString(Math.min(2, replicationFactor))));
+        settings.putAll(workload.topicSettings());
+        List<NewTopic> topics = IntStream.range(0, topology.topicCount())
+                .mapToObj(index -> new NewTopic(
+                                names.getTopicName(index), topology.getPartitionCount(index), (short) replicationFactor)
+                        .configs(settings))
+                .toList();
+        int topicsPerRequest = Math.max(1, PARTITIONS_PER_REQUEST / topology.getPartitionCount(0));
+        for (int start = 0; start < topics.size(); start += topicsPerRequest) {
+            List<NewTopic> batch = topics.subList(start, Math.min(topics.size(), start + topicsPerRequest));
+            await("create the topics", admin.createTopics(batch).all(), OPERATION_TIMEOUT);
+        }
+    }
+
+    /** Returns the end offsets by partition index, retrying until every partition has a leader that answers. */
+    public long[] listEndOffsets() {
+        Workload.Topology topology = workload.topology();
+        List<TopicPartition> partitions = IntStream.range(0, topology.partitionCount())
+                .mapToObj(index -> new TopicPartition(
+                        names.getTopicName(topology.getTopicIndex(index)), topology.getIndexInTopic(index)))
+                .toList();
+        Map<TopicPartition, OffsetSpec> request =
+                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+        long deadlineNanos = System.nanoTime() + OPERATION_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                Map<TopicPartition, ListOffsetsResult.ListOffsetsResultInfo> offsets =
+                        await("list the end offsets", admin.listOffsets(request).all(), OPERATION_TIMEOUT);
+                return partitions.stream()
+                        .mapToLong(partition ->
+                                Objects.requireNonNull(offsets.get(partition)).offset())
+                        .toArray();
+            } catch (BenchException e) {
+                if (!(e.getCause() instanceof RetriableException) || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                LockSupport.parkNanos(Duration.ofMillis(250).toNanos());
+            }
+        }
+    }
+
+    /** Deletes the topics, and those groups that are empty; a group's offsets are deleted with the topics anyway. */
+    public void deleteTopicsAndGroups() {
+        KafkaFuture<Void> groupDeletion = admin.deleteConsumerGroups(IntStream.range(0, workload.getTotalGroupCount())
+                        .mapToObj(names::getGroupName)
+                        .toList())
+                .all();
+        List<String> topicNames = IntStream.range(0, workload.topology().topicCount())
+                .mapToObj(names::getTopicName)
+                .toList();
+        await(
+                "delete the topics " + names.getTopicName(0) + " to " + topicNames.getLast(),
+                admin.deleteTopics(topicNames).all(),
+                DELETE_TIMEOUT);
+        await("delete the groups", groupDeletion, DELETE_TIMEOUT);
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+
+    private static <T> T await(String operation, KafkaFuture<T> future, Duration timeout) {
+        try {
+            return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new BenchException("cannot " + operation, Objects.requireNonNullElse(e.getCause(), e));
+        } catch (TimeoutException e) {
+            throw new BenchException("cannot " + operation + ": no response within " + timeout.toSeconds() + " s");
+        } catch (InterruptedException e) {
+            throw new BenchException("cannot " + operation + ": interrupted");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.epochlog.bench.measure;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The raw measurements of one process, in a form that can be stored and merged.
+ *
+ * @param clientDescription the kinds of client that ran
+ * @param endToEndHistograms an encoded {@link LatencySeries}
+ * @param longestStallsUs by second of the load
+ * @param acknowledgedBytes value bytes intended after the warm-up and acknowledged
+ * @param errors client and fault injection errors, each of which fails the run
+ */
+public record Measurements(
+        String clientDescription,
+        List<byte[]> endToEndHistograms,
+        List<byte[]> acknowledgementHistograms,
+        List<Long> longestStallsUs,
+        long acknowledgedBytes,
+        @Nullable Replay replay,
+        Resources resources,
+        List<String> errors) {
+
+    /** The records that existed when the replay group started, and the time from its first to its last. */
+    public record Replay(long backlogBytes, double seconds) {}
+
+    /** Usage during the measured period. The lists are empty unless the cluster runs on this machine. */
+    public record Resources(List<ProcessUsage> brokers, List<ProcessUsage> controllers, ProcessUsage clients) {}
+}

@@ -1,0 +1,76 @@
+package io.epochlog.bench.measure;
+
+import io.epochlog.bench.workload.RecordIdentity;
+import io.epochlog.bench.workload.Workload;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The latency, stall and replay statistics that all clients of a process share. Thread-safe. */
+public final class RunStatistics {
+    private final int replayGroupIndex;
+    private final long warmupEndUs;
+    private final long replayStartUs;
+    private final LatencySeries endToEnd;
+    private final LatencySeries acknowledgement;
+    private final StallTracker stalls;
+    private final LongAdder acknowledgedBytes = new LongAdder();
+    private final LongAdder replayedBytes = new LongAdder();
+    private final AtomicLong firstReplayTimeUs = new AtomicLong(Long.MAX_VALUE);
+    private final AtomicLong lastReplayTimeUs = new AtomicLong();
+
+    public RunStatistics(Workload workload) {
+        Workload.Schedule schedule = workload.schedule();
+        replayGroupIndex = workload.topology().groupCount();
+        warmupEndUs = schedule.warmupSeconds() * 1_000_000L;
+        replayStartUs = warmupEndUs + (long) (1e6 * Objects.requireNonNullElse(schedule.replayAtSeconds(), 0.0));
+        endToEnd = new LatencySeries(schedule.getLoadSeconds());
+        acknowledgement = new LatencySeries(schedule.getLoadSeconds());
+        stalls = new StallTracker(workload);
+    }
+
+    public void recordAcknowledgement(RecordIdentity identity, long timeUs) {
+        acknowledgement.recordLatency(identity.intendedTimeUs(), timeUs);
+        stalls.recordAcknowledgement(identity, timeUs);
+        if (identity.intendedTimeUs() >= warmupEndUs) {
+            acknowledgedBytes.add(identity.valueSize());
+        }
+    }
+
+    /** Records a group's first delivery of a record. The replay group counts toward neither latency nor stalls. */
+    public void recordDelivery(int groupIndex, RecordIdentity identity, long timeUs) {
+        if (groupIndex != replayGroupIndex) {
+            endToEnd.recordLatency(identity.intendedTimeUs(), timeUs);
+            stalls.recordDelivery(groupIndex, identity, timeUs);
+        } else if (identity.intendedTimeUs() < replayStartUs) {
+            replayedBytes.add(identity.valueSize());
+            firstReplayTimeUs.accumulateAndGet(timeUs, Math::min);
+            lastReplayTimeUs.accumulateAndGet(timeUs, Math::max);
+        }
+    }
+
+    public LatencySeries getEndToEnd() {
+        return endToEnd;
+    }
+
+    public long getReplayStartUs() {
+        return replayStartUs;
+    }
+
+    public Measurements export(String clientDescription, Measurements.Resources resources, List<String> errors) {
+        Measurements.Replay replay = replayedBytes.sum() == 0
+                ? null
+                : new Measurements.Replay(
+                        replayedBytes.sum(), Math.max(1, lastReplayTimeUs.get() - firstReplayTimeUs.get()) / 1e6);
+        return new Measurements(
+                clientDescription,
+                endToEnd.encode(),
+                acknowledgement.encode(),
+                stalls.getLongestStallsUs(),
+                acknowledgedBytes.sum(),
+                replay,
+                resources,
+                errors);
+    }
+}

@@ -1,0 +1,64 @@
+package io.epochlog.bench.report;
+
+import io.epochlog.bench.measure.LatencySummary;
+import io.epochlog.bench.verify.Verification;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evaluated result of a run. Times count from the end of the warm-up, and all figures except {@code verification}
+ * exclude the warm-up.
+ *
+ * @param failures why the run failed; empty if it passed
+ * @param rate acknowledged messages per second
+ * @param worstWindowP99Ms the highest end-to-end p99 of the windows that no fault affects
+ * @param seconds the timeline, in windows of one second
+ */
+public record BenchReport(
+        boolean isPassed,
+        List<String> failures,
+        Map<String, String> workload,
+        String clients,
+        Verification verification,
+        double rate,
+        double megabytesPerSecond,
+        LatencySummary endToEnd,
+        LatencySummary acknowledgement,
+        double worstWindowP99Ms,
+        double longestStallMs,
+        List<Window> windows,
+        List<FaultEffect> faults,
+        @Nullable ReplayResult replay,
+        @Nullable BrokerUsage brokers,
+        double clientCpuCores,
+        List<Window> seconds) {
+
+    /** The records intended in one interval. {@code hasFault} exempts it from {@code max_p99_ms}. */
+    public record Window(
+            int startSecond,
+            int endSecond,
+            LatencySummary endToEnd,
+            LatencySummary acknowledgement,
+            double longestStallMs,
+            boolean hasFault) {}
+
+    /**
+     * What happened between a fault and the next one.
+     *
+     * @param recoverySeconds until the last second whose p99 exceeds the limit has ended; null if the interval's final
+     *     second still exceeds it
+     */
+    public record FaultEffect(
+            double atSeconds,
+            String description,
+            double longestStallMs,
+            @Nullable Double recoverySeconds) {}
+
+    /** How fast the replay group read the records that existed when it started. */
+    public record ReplayResult(double backlogMegabytes, double seconds, double megabytesPerSecondPerBroker) {}
+
+    /** CPU of all brokers per acknowledged message, mean cores per broker, and the largest broker's peak RSS. */
+    public record BrokerUsage(
+            double cpuMicrosPerMessage, double coresPerBroker, double peakRssMebibytes, double controllerCores) {}
+}

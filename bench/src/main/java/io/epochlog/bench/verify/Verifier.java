@@ -1,0 +1,195 @@
+package io.epochlog.bench.verify;
+
+import io.epochlog.bench.workload.RecordCodec;
+import io.epochlog.bench.workload.RecordIdentity;
+import io.epochlog.bench.workload.Workload;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies the acknowledgements, deliveries and commits of one process, in four bytes per record plus one bit per
+ * record and group. Thread-safe. In a sharded run, {@link ShardMerger} completes the checks.
+ */
+public final class Verifier {
+    private final Workload.Topology topology;
+    private final RecordCodec codec;
+    private final boolean isSharded;
+    private final ViolationLog violations;
+    private final PartitionLedger[] ledgers;
+    private final LongAdder sentCount = new LongAdder();
+    private final LongAdder acknowledgedCount = new LongAdder();
+    private final LongAdder failedCount = new LongAdder();
+    private final LongAdder deliveredCount = new LongAdder();
+    private final LongAdder redeliveredCount = new LongAdder();
+
+    public Verifier(Workload workload, RecordCodec codec, boolean isSharded) {
+        this.topology = workload.topology();
+        this.codec = codec;
+        this.isSharded = isSharded;
+        violations = new ViolationLog(topology);
+        ledgers = new PartitionLedger[topology.partitionCount()];
+        Arrays.setAll(ledgers, index -> new PartitionLedger(workload, index, isSharded, violations));
+    }
+
+    public ProducerCheck createProducerCheck(int producerIndex) {
+        return new ProducerCheck(topology.getPartitionCount(topology.getTopicIndex(producerIndex)));
+    }
+
+    /** Call when the partition is assigned, before the consumer requests the committed offset. */
+    public AssignmentCheck createAssignmentCheck(int groupIndex, int partitionIndex) {
+        return new AssignmentCheck(groupIndex, partitionIndex);
+    }
+
+    public void recordCommit(int groupIndex, int partitionIndex, long offset) {
+        ledgers[partitionIndex].recordCommit(groupIndex, offset);
+    }
+
+    /**
+     * Checks that the log still holds everything observed before {@code endOffsetLookup} runs, and requires every group
+     * to read to the log end, so that trailing duplicates are seen.
+     */
+    public void checkLogEndOffsets(Supplier<long[]> endOffsetLookup) {
+        int[] observedEndOffsets = Arrays.stream(ledgers)
+                .mapToInt(PartitionLedger::getRequiredEndOffset)
+                .toArray();
+        long[] endOffsets = endOffsetLookup.get();
+        for (int index = 0; index < ledgers.length; index++) {
+            if (endOffsets[index] < observedEndOffsets[index]) {
+                violations.report(
+                        ViolationKind.LOST,
+                        index,
+                        "the log end offset is " + endOffsets[index] + " but clients saw offset "
+                                + (observedEndOffsets[index] - 1));
+            } else if (checkOffsetRange(index, endOffsets[index])) {
+                ledgers[index].requireEndOffset((int) endOffsets[index]);
+            }
+        }
+    }
+
+    /** Whether every group has reached the last known offset of every partition, in this process. */
+    public boolean isDrained() {
+        return Arrays.stream(ledgers).allMatch(PartitionLedger::isDrained);
+    }
+
+    /** Returns the counts so far. */
+    public Verification getProgress() {
+        return violations.summarize(
+                sentCount.sum(),
+                acknowledgedCount.sum(),
+                failedCount.sum(),
+                deliveredCount.sum(),
+                redeliveredCount.sum());
+    }
+
+    /** Runs the final checks. Call once, after the clients have stopped. */
+    public Verification finish() {
+        if (!isSharded) {
+            Arrays.stream(ledgers).forEach(PartitionLedger::checkComplete);
+        }
+        return getProgress();
+    }
+
+    /** Returns the input of {@link ShardMerger}; empty unless the run is sharded. */
+    public List<PartitionDigest> createDigests() {
+        return isSharded
+                ? Arrays.stream(ledgers).map(PartitionLedger::createDigest).toList()
+                : List.of();
+    }
+
+    private boolean checkOffsetRange(int partitionIndex, long offset) {
+        boolean isValid = offset >= 0 && offset < Integer.MAX_VALUE;
+        if (!isValid) {
+            violations.report(ViolationKind.INVALID_OFFSET, partitionIndex, "the cluster reported offset " + offset);
+        }
+        return isValid;
+    }
+
+    /** Checks one producer. Its acknowledgements come from one thread, in send order within each partition. */
+    public final class ProducerCheck {
+        private final int[] acknowledgedEndOffsets;
+
+        private ProducerCheck(int partitionCount) {
+            acknowledgedEndOffsets = new int[partitionCount];
+        }
+
+        public void recordSend() {
+            sentCount.increment();
+        }
+
+        public void recordFailure() {
+            failedCount.increment();
+        }
+
+        public void checkAcknowledgement(RecordIdentity identity, long offset) {
+            int partitionIndex = identity.partitionIndex();
+            if (checkOffsetRange(partitionIndex, offset)) {
+                int partition = topology.getIndexInTopic(partitionIndex);
+                if (offset < acknowledgedEndOffsets[partition]) {
+                    violations.report(
+                            ViolationKind.ORDER,
+                            partitionIndex,
+                            "producer " + identity.producerIndex() + " sequence " + identity.sequence()
+                                    + " was acknowledged at offset " + offset + " after offset "
+                                    + (acknowledgedEndOffsets[partition] - 1));
+                }
+                acknowledgedEndOffsets[partition] = (int) offset + 1;
+                ledgers[partitionIndex].recordAcknowledgement(
+                        (int) offset, identity, codec.computeFingerprint(identity));
+            }
+            acknowledgedCount.increment();
+        }
+    }
+
+    /** Checks one consumer's reading of one partition, from assignment to revocation. Owned by the consumer's thread. */
+    public final class AssignmentCheck {
+        private final int groupIndex;
+        private final int partitionIndex;
+        private final long committedOffset;
+        private long nextOffset = -1;
+
+        private AssignmentCheck(int groupIndex, int partitionIndex) {
+            this.groupIndex = groupIndex;
+            this.partitionIndex = partitionIndex;
+            committedOffset = ledgers[partitionIndex].getCommittedOffset(groupIndex);
+        }
+
+        /** Returns the record's identity if it is valid and the group receives it for the first time. */
+        public @Nullable RecordIdentity checkDelivery(
+                long offset, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+            if (!checkOffsetRange(partitionIndex, offset)) {
+                return null;
+            }
+            checkPosition(offset);
+            RecordIdentity identity = codec.decode(partitionIndex, key, value);
+            if (identity == null) {
+                report(ViolationKind.CORRUPT, "received a changed or foreign record at offset " + offset);
+                return null;
+            }
+            boolean isFirst = ledgers[partitionIndex].recordDelivery(
+                    groupIndex, (int) offset, identity, codec.computeFingerprint(identity));
+            (isFirst ? deliveredCount : redeliveredCount).increment();
+            return isFirst ? identity : null;
+        }
+
+        private void checkPosition(long offset) {
+            if (nextOffset < 0 && offset < committedOffset) {
+                report(
+                        ViolationKind.COMMIT_LOST,
+                        "resumed at offset " + offset + " after committing " + committedOffset);
+            } else if (nextOffset >= 0 && offset != nextOffset) {
+                report(
+                        offset > nextOffset ? ViolationKind.GAP : ViolationKind.DUPLICATE,
+                        "received offset " + offset + " after offset " + (nextOffset - 1));
+            }
+            nextOffset = offset + 1;
+        }
+
+        private void report(ViolationKind kind, String detail) {
+            violations.report(kind, partitionIndex, "group " + groupIndex + " " + detail);
+        }
+    }
+}

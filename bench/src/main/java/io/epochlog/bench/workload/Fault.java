@@ -1,0 +1,22 @@
+package io.epochlog.bench.workload;
+
+import java.util.Locale;
+
+/** A fault to inject {@code atSeconds} after the warm-up. Broker indexes start at 0, in node ID order. */
+public record Fault(double atSeconds, Action action, int brokerIndex) {
+    /** What happens to the broker. Every restart first kills the broker if it is running. */
+    public enum Action {
+        KILL,
+        RESTART,
+        PAUSE,
+        RESUME,
+        WIPE_RESTART,
+        SNAPSHOT_DISK,
+        ROLLBACK_RESTART
+    }
+
+    /** Returns a label such as {@code kill broker 0}. */
+    public String describe() {
+        return action.name().toLowerCase(Locale.ROOT) + " broker " + brokerIndex;
+    }
+}

@@ -1,0 +1,119 @@
+package io.epochlog.bench.workload;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated workload. Immutable.
+ *
+ * @param properties the keys and values from which the other components were parsed
+ */
+public record Workload(
+        SortedMap<String, String> properties,
+        Topology topology,
+        Traffic traffic,
+        ClientSettings clients,
+        Map<String, String> topicSettings,
+        Schedule schedule,
+        Limits limits) {
+
+    /** Whether old records may be deleted during the run, so that a replay need not start at offset 0. */
+    public boolean hasRetention() {
+        return topicSettings.keySet().stream().anyMatch(key -> key.startsWith("retention."));
+    }
+
+    /** Returns the number of groups including the replay group, whose index is {@code topology.groupCount}. */
+    public int getTotalGroupCount() {
+        return topology.groupCount() + (schedule.replayAtSeconds() == null ? 0 : 1);
+    }
+
+    /**
+     * Cluster-wide counts. Partitions are numbered globally: partition index {@code i} is partition
+     * {@code i / topicCount} of topic {@code i % topicCount}.
+     *
+     * @param consumerCount members of each group
+     */
+    public record Topology(
+            int brokerCount, int topicCount, int partitionCount, int producerCount, int groupCount, int consumerCount) {
+
+        public int getPartitionCount(int topicIndex) {
+            return Math.ceilDiv(partitionCount - topicIndex, topicCount);
+        }
+
+        public int getPartitionIndex(int topicIndex, int partition) {
+            return partition * topicCount + topicIndex;
+        }
+
+        /** Returns the topic of a global partition, producer or consumer index; all are distributed round-robin. */
+        public int getTopicIndex(int globalIndex) {
+            return globalIndex % topicCount;
+        }
+
+        /** Returns the index of a partition or producer among those of its topic. */
+        public int getIndexInTopic(int globalIndex) {
+            return globalIndex / topicCount;
+        }
+    }
+
+    /**
+     * What the producers send.
+     *
+     * @param rate messages per second over all producers, outside bursts
+     * @param compressibility the fraction of each value that a compressor can remove
+     */
+    public record Traffic(
+            double rate,
+            List<ValueSize> valueSizes,
+            double compressibility,
+            int keyCount,
+            double zipfExponent,
+            @Nullable Burst burst,
+            long seed) {
+
+        public int getMaxValueSize() {
+            return valueSizes.stream().mapToInt(ValueSize::size).max().orElseThrow();
+        }
+    }
+
+    /** A value size in bytes and its relative frequency. */
+    public record ValueSize(int size, double weight) {}
+
+    /** Multiplies the rate during the first {@code lengthSeconds} of every period. */
+    public record Burst(double periodSeconds, double lengthSeconds, double multiplier) {
+        public double getMultiplier(double timeSeconds) {
+            return timeSeconds % periodSeconds < lengthSeconds ? multiplier : 1;
+        }
+    }
+
+    /** Kafka client properties, and the consumer behavior that is not a client property. */
+    public record ClientSettings(
+            Map<String, String> producerProperties,
+            Map<String, String> consumerProperties,
+            Subscription subscription,
+            int commitIntervalMs) {}
+
+    /** The topics to which each consumer subscribes. */
+    public enum Subscription {
+        ALL,
+        ONE_TOPIC
+    }
+
+    /** Phases and events. {@code replayAtSeconds} and the fault times count from the end of the warm-up. */
+    public record Schedule(
+            int warmupSeconds,
+            int durationSeconds,
+            int drainTimeoutSeconds,
+            @Nullable Double replayAtSeconds,
+            List<Fault> faults) {
+
+        public int getLoadSeconds() {
+            return warmupSeconds + durationSeconds;
+        }
+    }
+
+    /** Limits that a run must meet; null disables a limit. */
+    public record Limits(
+            @Nullable Double maxP99Ms, @Nullable Double maxStallMs) {}
+}
