@@ -1,0 +1,129 @@
+package io.epochlog.server.client;
+
+import io.epochlog.runtime.Metrics;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.ThrottledLog;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client sockets of one loop, which is either the state thread or a network thread. Confined to that loop, except
+ * for {@link #runOnNetworkLoop}. Enforces the timeouts and this loop's share of the limit on buffered bytes.
+ */
+final class ClientLoop {
+    private static final long MAX_SWEEP_INTERVAL_MS = 1000;
+
+    private final IoLoop loop;
+    private final ClientLimits limits;
+    private final long maxBufferedBytes;
+    private final ThrottledLog log;
+    private final Metrics.Counter rejections;
+    private final @Nullable HandOff toStateLoop;
+    private final @Nullable HandOff fromStateLoop;
+    private final Set<ClientSocket> sockets = new LinkedHashSet<>();
+    private final Queue<Runnable> blockedTasks = new ArrayDeque<>();
+    private long bufferedBytes;
+
+    ClientLoop(
+            IoLoop loop,
+            IoLoop stateLoop,
+            ClientLimits limits,
+            int loopCount,
+            ThrottledLog log,
+            Metrics.Counter rejections) {
+        this.loop = loop;
+        this.limits = limits;
+        this.log = log;
+        this.rejections = rejections;
+        // One request of the largest size must fit, however many loops share the limit.
+        maxBufferedBytes = Math.max(limits.maxBufferedBytes() / loopCount, 2L * limits.maxRequestBytes());
+        boolean shared = loop.equals(stateLoop);
+        toStateLoop = shared ? null : new HandOff(loop, stateLoop, this::resumeBlockedTasks);
+        fromStateLoop = shared ? null : new HandOff(stateLoop, loop, () -> {});
+        long sweepIntervalMs = Math.min(MAX_SWEEP_INTERVAL_MS, limits.transferTimeoutMs());
+        loop.execute(() -> loop.repeatEveryMs(sweepIntervalMs, this::closeExpiredSockets));
+    }
+
+    IoLoop getLoop() {
+        return loop;
+    }
+
+    ClientLimits getLimits() {
+        return limits;
+    }
+
+    /** Runs {@code task} at once if this is the state thread. */
+    void runOnStateLoop(Runnable task) {
+        if (toStateLoop == null) {
+            loop.runGuarded(task);
+        } else {
+            toStateLoop.submitTask(task);
+        }
+    }
+
+    /** Called on the state thread. Runs {@code task} at once if that is also the network thread. */
+    void runOnNetworkLoop(Runnable task) {
+        if (fromStateLoop == null) {
+            task.run();
+        } else {
+            fromStateLoop.submitTask(task);
+        }
+    }
+
+    /** Returns whether the state thread is behind; if so, {@code retryTask} runs once it has caught up. */
+    boolean deferIfStateLoopIsBehind(Runnable retryTask) {
+        return toStateLoop != null && toStateLoop.isFull() && blockedTasks.add(retryTask);
+    }
+
+    void addSocket(ClientSocket socket) {
+        sockets.add(socket);
+    }
+
+    void removeSocket(ClientSocket socket) {
+        sockets.remove(socket);
+    }
+
+    void addBufferedBytes(long byteCount) {
+        bufferedBytes += byteCount;
+    }
+
+    /** While over the limit, closes the connection that has held the most memory for the longest time. */
+    void enforceBufferLimit() {
+        while (bufferedBytes > maxBufferedBytes) {
+            long nowMs = loop.getMonotonicMs();
+            ClientSocket victim = Collections.max(sockets, Comparator.comparingLong(s -> s.computeHeldByteMs(nowMs)));
+            rejectSocket(victim, "connections hold more than client.max.buffered.bytes=" + limits.maxBufferedBytes());
+        }
+    }
+
+    void rejectSocket(ClientSocket socket, @Nullable String reason) {
+        rejections.increment();
+        log.logWarning("Closing the connection from " + socket.getRemoteAddress() + ": " + reason);
+        socket.closeNow();
+    }
+
+    private void resumeBlockedTasks() {
+        blockedTasks.forEach(loop::executeAtLowPriority);
+        blockedTasks.clear();
+    }
+
+    private void closeExpiredSockets() {
+        long nowMs = loop.getMonotonicMs();
+        for (ClientSocket socket : List.copyOf(sockets)) {
+            if (socket.computeTransferAgeMs(nowMs) > limits.transferTimeoutMs()) {
+                rejectSocket(
+                        socket,
+                        "a request or response took longer than client.transfer.timeout.ms="
+                                + limits.transferTimeoutMs());
+            } else if (socket.computeIdleMs(nowMs) > limits.idleTimeoutMs()) {
+                socket.closeNow();
+            }
+        }
+    }
+}

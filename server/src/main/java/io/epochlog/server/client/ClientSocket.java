@@ -1,0 +1,254 @@
+package io.epochlog.server.client;
+
+import io.epochlog.kafka.ResponseFrame;
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The network side of a client connection, confined to its {@link ClientLoop}. A read only queues requests; they are
+ * decoded in low-priority turns, which connections take in rotation. Reading stops while the queue is long, and turns
+ * stop while the session is paused or the client does not take its responses.
+ *
+ * <p>Invariant: {@code accountedBytes} is this socket's part of the loop's buffered bytes, and 0 once closed.
+ */
+final class ClientSocket extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientSocket.class);
+    private static final int MAX_QUEUED_BYTES = 64 * 1024;
+    private static final int MAX_REQUESTS_PER_TURN = 16;
+    private static final int MAX_BYTES_PER_TURN = 64 * 1024;
+    /** The heap that a queued request takes beyond its content. */
+    private static final int REQUEST_OVERHEAD_BYTES = 96;
+
+    private final ClientLoop owner;
+    private final IoLoop loop;
+    private final Channel channel;
+    private final SessionLink link;
+    private final RequestFramer framer;
+    private final Queue<ByteBuffer> requests = new ArrayDeque<>();
+    private final Runnable turnTask = this::dispatchRequests;
+    private long queuedBytes;
+    private long unsentBytes;
+    private long accountedBytes;
+    /** When the client last completed a request, began one, or became able to send. */
+    private long inputProgressMs;
+    /** When the client last took a whole write, or was given one with none pending. */
+    private long outputProgressMs;
+
+    private boolean awaitingFirstRequest = true;
+    private boolean reading = true;
+    private boolean turnRequested;
+    private boolean paused;
+    private boolean disconnected;
+    private boolean closing;
+    private boolean closed;
+
+    ClientSocket(ClientLoop owner, Channel channel, SessionLink link) {
+        this.owner = owner;
+        this.channel = channel;
+        this.link = link;
+        loop = owner.getLoop();
+        framer = new RequestFramer(owner.getLimits().maxRequestBytes());
+    }
+
+    /** Installs the pipeline and starts reading. A TLS handler belongs in front of this handler. */
+    void registerChannel() {
+        inputProgressMs = loop.getMonotonicMs();
+        owner.addSocket(this);
+        channel.pipeline().addLast(this);
+        var _ = channel.closeFuture().addListener(_ -> loop.execute(this::handleDisconnect));
+        var _ = loop.getNettyLoop().register(channel);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            if (!closing) {
+                queueRequests(input);
+            }
+        } catch (MalformedDataException failure) {
+            owner.rejectSocket(this, failure.getMessage());
+        } finally {
+            input.release();
+        }
+        updateFlowControl();
+        owner.enforceBufferLimit();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            Sockets.closeChannel(channel);
+        } else {
+            loop.reportFailure(cause);
+        }
+    }
+
+    void setPaused(boolean sessionPaused) {
+        paused = sessionPaused;
+        updateFlowControl();
+    }
+
+    /** Serializes {@code responses} into one buffer, and writes it with one system call. */
+    void writeResponses(List<ResponseFrame> responses, int totalBytes) {
+        if (closed) {
+            return;
+        }
+        ByteBuf output = channel.alloc().directBuffer(totalBytes, totalBytes);
+        ByteBuffer target = output.internalNioBuffer(0, totalBytes).slice();
+        for (ResponseFrame response : responses) {
+            response.writeTo(target);
+        }
+        Invariants.checkState(!target.hasRemaining(), "responses are shorter than their sizeBytes=%d", totalBytes);
+        if (unsentBytes == 0) {
+            outputProgressMs = loop.getMonotonicMs();
+        }
+        unsentBytes += totalBytes;
+        ChannelFuture write = channel.writeAndFlush(output.writerIndex(totalBytes));
+        if (write.isDone()) {
+            handleWriteEnd(totalBytes);
+        } else {
+            var _ = write.addListener(_ -> loop.runGuarded(() -> handleWriteEnd(totalBytes)));
+            updateFlowControl();
+            owner.enforceBufferLimit();
+        }
+    }
+
+    void closeAfterResponses() {
+        closing = true;
+        if (unsentBytes == 0) {
+            closeNow();
+        }
+    }
+
+    void closeNow() {
+        if (closed) {
+            return;
+        }
+        closing = true;
+        closed = true;
+        requests.clear();
+        framer.discardIncompleteRequest();
+        owner.addBufferedBytes(-accountedBytes);
+        accountedBytes = 0;
+        owner.removeSocket(this);
+        Sockets.closeChannel(channel);
+        owner.runOnStateLoop(link::handleClose);
+    }
+
+    String getRemoteAddress() {
+        return String.valueOf(channel.remoteAddress());
+    }
+
+    /** Returns for how long this node has been waiting for the client to send or take bytes. */
+    long computeTransferAgeMs(long nowMs) {
+        boolean awaitingInput = reading && (awaitingFirstRequest || framer.hasIncompleteRequest());
+        return Math.max(awaitingInput ? nowMs - inputProgressMs : 0, unsentBytes > 0 ? nowMs - outputProgressMs : 0);
+    }
+
+    long computeIdleMs(long nowMs) {
+        return nowMs - Math.max(inputProgressMs, outputProgressMs);
+    }
+
+    long computeHeldByteMs(long nowMs) {
+        return accountedBytes * (1 + Math.max(computeTransferAgeMs(nowMs), computeIdleMs(nowMs)));
+    }
+
+    /** Requests that arrived in full are still handled: a producer with acks=0 may close right after sending. */
+    private void handleDisconnect() {
+        disconnected = true;
+        updateFlowControl();
+    }
+
+    private void queueRequests(ByteBuf input) {
+        boolean progressed = !framer.hasIncompleteRequest();
+        for (ByteBuffer request = framer.readRequest(input); request != null; request = framer.readRequest(input)) {
+            requests.add(request);
+            queuedBytes += request.capacity() + REQUEST_OVERHEAD_BYTES;
+            awaitingFirstRequest = false;
+            progressed = true;
+        }
+        if (progressed) {
+            inputProgressMs = loop.getMonotonicMs();
+        }
+    }
+
+    private void dispatchRequests() {
+        if (owner.deferIfStateLoopIsBehind(turnTask)) {
+            return;
+        }
+        long turnEndBytes = queuedBytes - MAX_BYTES_PER_TURN;
+        for (int count = 0; count < MAX_REQUESTS_PER_TURN && queuedBytes > turnEndBytes && canDispatch(); count++) {
+            ByteBuffer request = requests.remove();
+            queuedBytes -= request.capacity() + REQUEST_OVERHEAD_BYTES;
+            dispatchRequest(request);
+        }
+        turnRequested = false;
+        updateFlowControl();
+    }
+
+    private void dispatchRequest(ByteBuffer request) {
+        Runnable task;
+        try {
+            task = link.getSession().decodeRequest(request);
+        } catch (RuntimeException failure) {
+            // Decoding changes no state outside this connection, so its failure need not stop the process.
+            LOGGER.debug("Request decoding failed", failure);
+            owner.rejectSocket(this, "cannot decode a request: " + failure);
+            return;
+        }
+        owner.runOnStateLoop(task);
+    }
+
+    private boolean canDispatch() {
+        return !requests.isEmpty() && !paused && !closing && link.isWritable();
+    }
+
+    private void handleWriteEnd(int byteCount) {
+        if (closed) {
+            return;
+        }
+        unsentBytes -= byteCount;
+        outputProgressMs = loop.getMonotonicMs();
+        link.handleBytesSent(byteCount);
+        if (closing) {
+            closeAfterResponses();
+        }
+        updateFlowControl();
+    }
+
+    /** Changing whether a socket is read costs a system call, so a pause takes effect only once the queue is long. */
+    private void updateFlowControl() {
+        if (closed) {
+            return;
+        }
+        long heldBytes = queuedBytes + unsentBytes + framer.getAllocatedBytes();
+        owner.addBufferedBytes(heldBytes - accountedBytes);
+        accountedBytes = heldBytes;
+        if (!turnRequested && canDispatch()) {
+            turnRequested = true;
+            loop.executeAtLowPriority(turnTask);
+        }
+        if (disconnected && requests.isEmpty()) {
+            loop.execute(this::closeNow);
+        } else if (!disconnected && reading != (queuedBytes < MAX_QUEUED_BYTES)) {
+            reading = !reading;
+            inputProgressMs = loop.getMonotonicMs();
+            channel.config().setAutoRead(reading);
+        }
+    }
+}

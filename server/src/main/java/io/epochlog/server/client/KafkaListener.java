@@ -1,0 +1,87 @@
+package io.epochlog.server.client;
+
+import io.epochlog.kafka.ClientConnection;
+import io.epochlog.kafka.ClientSession;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.loop.ThrottledLog;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Accepts Kafka connections on the state thread, and assigns them to the network loops in rotation. */
+public final class KafkaListener {
+    /** Each connection reads once per event, so that one sender cannot lengthen an iteration. */
+    private static final int MAX_READS_PER_EVENT = 1;
+
+    private final IoLoop stateLoop;
+    private final ClientLimits limits;
+    private final Function<ClientConnection, ClientSession> sessionFactory;
+    private final List<ClientLoop> clientLoops = new ArrayList<>();
+    private final ThrottledLog log = new ThrottledLog(KafkaListener.class);
+    private final Metrics.Counter rejections;
+    private int connectionCount;
+    private int nextLoopIndex;
+
+    /** With no {@code networkLoops}, the state thread carries the connections. */
+    public KafkaListener(
+            IoLoop stateLoop,
+            List<IoLoop> networkLoops,
+            ClientLimits limits,
+            Metrics metrics,
+            Function<ClientConnection, ClientSession> sessionFactory) {
+        this.stateLoop = stateLoop;
+        this.limits = limits;
+        this.sessionFactory = sessionFactory;
+        rejections = metrics.createCounter(
+                "client_connections_rejected_total", "Client connections closed for exceeding a limit or a timeout.");
+        metrics.registerGauge("client_connections", "Open client connections.", () -> connectionCount);
+        List<IoLoop> loops = networkLoops.isEmpty() ? List.of(stateLoop) : networkLoops;
+        for (IoLoop loop : loops) {
+            clientLoops.add(new ClientLoop(loop, stateLoop, limits, loops.size(), log, rejections));
+        }
+    }
+
+    /** Binds the Kafka port and returns its number. Blocks, so the caller is not the state thread. */
+    public int bindPort(InetSocketAddress address) {
+        Channel listener = Sockets.bindListener(stateLoop, address, "kafka.port", this::acceptChannel);
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    private void acceptChannel(Channel channel) {
+        if (connectionCount >= limits.maxConnections()) {
+            rejections.increment();
+            log.logWarning("Refusing the connection from %s: client.max.connections=%d are open"
+                    .formatted(channel.remoteAddress(), limits.maxConnections()));
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        // A client that has already reset its connection has no address, and its socket can refuse options.
+        if (!(channel.remoteAddress() instanceof InetSocketAddress address) || !tryConfigure(channel)) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        connectionCount++;
+        nextLoopIndex = (nextLoopIndex + 1) % clientLoops.size();
+        new SessionLink(
+                        stateLoop,
+                        clientLoops.get(nextLoopIndex),
+                        channel,
+                        address.getAddress(),
+                        () -> connectionCount--)
+                .openSession(sessionFactory);
+    }
+
+    private static boolean tryConfigure(Channel channel) {
+        try {
+            Sockets.configureChannel(channel, MAX_READS_PER_EVENT);
+            return true;
+        } catch (ChannelException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.epochlog.server.client;
+
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into length-prefixed requests, each in its own heap buffer. The length prefix is checked before
+ * anything is allocated, and the buffer of an incomplete request is at most twice the bytes received.
+ */
+final class RequestFramer {
+    private static final byte[] EMPTY = new byte[0];
+
+    private final int maxRequestBytes;
+    private int prefixByteCount;
+    private int requestSize;
+    private byte[] request = EMPTY;
+    private int receivedBytes;
+
+    RequestFramer(int maxRequestBytes) {
+        this.maxRequestBytes = maxRequestBytes;
+    }
+
+    /**
+     * Consumes {@code input} up to the end of the next request and returns that, or consumes all and returns null.
+     *
+     * @throws MalformedDataException if the length prefix is outside the limit
+     */
+    @Nullable
+    ByteBuffer readRequest(ByteBuf input) {
+        while (prefixByteCount < Integer.BYTES) {
+            if (!input.isReadable()) {
+                return null;
+            }
+            requestSize = requestSize << Byte.SIZE | input.readUnsignedByte();
+            prefixByteCount++;
+        }
+        if (requestSize <= 0 || requestSize > maxRequestBytes) {
+            throw new MalformedDataException(
+                    "requestBytes=%d is not between 1 and client.max.request.bytes=%d (TLS and HTTP look like this too)"
+                            .formatted(requestSize, maxRequestBytes));
+        }
+        int byteCount = Math.min(input.readableBytes(), requestSize - receivedBytes);
+        if (receivedBytes + byteCount > request.length) {
+            request = Arrays.copyOf(request, (int) Math.min(requestSize, 2L * (receivedBytes + byteCount)));
+        }
+        input.readBytes(request, receivedBytes, byteCount);
+        receivedBytes += byteCount;
+        if (receivedBytes < requestSize) {
+            return null;
+        }
+        ByteBuffer completeRequest = ByteBuffer.wrap(request);
+        discardIncompleteRequest();
+        return completeRequest;
+    }
+
+    void discardIncompleteRequest() {
+        request = EMPTY;
+        prefixByteCount = 0;
+        requestSize = 0;
+        receivedBytes = 0;
+    }
+
+    boolean hasIncompleteRequest() {
+        return prefixByteCount > 0;
+    }
+
+    int getAllocatedBytes() {
+        return request.length;
+    }
+}

@@ -1,0 +1,344 @@
+package io.epochlog.server.config;
+
+import static io.epochlog.server.config.ValueType.createChoice;
+import static io.epochlog.server.config.ValueType.createRange;
+
+import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.groups.GroupSettings;
+import io.epochlog.kafka.KafkaApiSettings;
+import io.epochlog.raft.RaftSettings;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.server.client.ClientLimits;
+import io.epochlog.storage.StorageSettings;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Every configuration key. A test keeps docs/configuration.md equal to {@link #formatTable}. */
+public final class Catalog {
+    private static final long KIB = 1024;
+    private static final long MIB = 1024 * KIB;
+    private static final long GIB = 1024 * MIB;
+    private static final long HOUR_MS = 3_600_000;
+    private static final Map<String, Setting<?>> SETTINGS = new LinkedHashMap<>();
+
+    public static final Setting<Long> NODE_ID =
+            define("node.id", ValueType.NODE_ID, null, "Unique among the brokers and controllers of a cluster.");
+    public static final Setting<String> NODE_ROLE =
+            define("node.role", createChoice("broker", "controller"), null, "What this process is.");
+    public static final Setting<String> DATA_DIRECTORY = define(
+            "data.directory",
+            ValueType.PATH,
+            null,
+            "Created if absent. A relative path starts at the directory of the configuration file.");
+    public static final Setting<Map<Integer, Endpoint>> CONTROLLERS = define(
+            "controllers", ValueType.CONTROLLERS, null, "The peer address of every controller; the same on all nodes.");
+    public static final Setting<String> LISTEN_HOST =
+            define("listen.host", ValueType.HOST, "127.0.0.1", "The address that all ports bind to.");
+    public static final Setting<Optional<String>> ADVERTISED_HOST = define(
+            "advertised.host",
+            ValueType.HOST.allowAuto(),
+            "auto",
+            "Where clients and other brokers reach this broker. auto is listen.host, unless that is a wildcard.");
+    public static final Setting<Long> KAFKA_PORT =
+            define("kafka.port", ValueType.PORT, "9092", "For Kafka clients. Controllers do not open it.");
+    public static final Setting<Optional<Long>> PEER_PORT = define(
+            "peer.port",
+            ValueType.PORT.allowAuto(),
+            "auto",
+            "For other nodes. auto is 9093 on a broker, and a controller's own port in controllers.");
+    public static final Setting<Long> METRICS_PORT =
+            define("metrics.port", ValueType.PORT, "9094", "HTTP: /metrics, /health/live and /health/ready.");
+    public static final Setting<String> RACK =
+            define("rack", ValueType.LABEL, "", "Replicas of a partition go to different racks where possible.");
+    public static final Setting<Optional<String>> MACHINE = define(
+            "machine",
+            ValueType.LABEL.allowAuto(),
+            "auto",
+            "The name that brokers on one host share, so that placement separates them. auto is advertised.host.");
+    public static final Setting<Boolean> ALLOW_UNAUTHENTICATED = define(
+            "allow.unauthenticated",
+            ValueType.BOOLEAN,
+            "false",
+            "Permits a listen.host beyond loopback. Whoever reaches the ports can then read, write and delete all data.");
+    public static final Setting<String> LOG_LEVEL =
+            define("log.level", createChoice("debug", "info", "warn", "error"), "info", "Of the process log.");
+    public static final Setting<Optional<String>> TRANSPORT = define(
+            "network.transport",
+            createChoice("epoll", "io_uring", "nio").allowAuto(),
+            "auto",
+            "The kernel interface for sockets. auto is epoll on Linux and nio elsewhere.");
+    public static final Setting<Optional<Long>> NETWORK_THREADS = define(
+            "network.threads",
+            createRange("threads", 0, 64).allowAuto(),
+            "auto",
+            "Threads for client connections; with 0 the state thread carries them. auto is (cores - 2) / 2, at most 4.");
+    public static final Setting<Long> PEER_CONNECT_TIMEOUT_MS = define(
+            "peer.connect.timeout.ms",
+            createMillis(100),
+            "5000",
+            "For name resolution, connect and handshake between two nodes.");
+
+    static {
+        defineClientSettings();
+        defineStorageSettings();
+        defineBrokerSettings();
+        defineControllerSettings();
+    }
+
+    private Catalog() {}
+
+    static Collection<Setting<?>> getSettings() {
+        return Collections.unmodifiableCollection(SETTINGS.values());
+    }
+
+    /** Returns the setting, or throws an error that suggests the nearest key. */
+    static Setting<?> getSetting(String key) {
+        Setting<?> setting = SETTINGS.get(key);
+        if (setting == null) {
+            String nearestKey = Collections.min(
+                    SETTINGS.keySet(), Comparator.comparingInt(candidate -> computeEditDistance(key, candidate)));
+            throw new OperatorException("unknown key " + key + "; did you mean " + nearestKey + "?");
+        }
+        return setting;
+    }
+
+    static String formatTable() {
+        StringBuilder table = new StringBuilder("| Key | Default | Value | Description |\n|---|---|---|---|\n");
+        for (Setting<?> setting : SETTINGS.values()) {
+            String defaultText = Objects.requireNonNullElse(setting.defaultText(), "required");
+            table.append("| `%s` | %s | %s | %s |\n"
+                    .formatted(
+                            setting.key(),
+                            defaultText.isEmpty() ? "empty" : defaultText,
+                            setting.type().expectedForm(),
+                            setting.description()));
+        }
+        return table.toString();
+    }
+
+    private static void defineClientSettings() {
+        Section limits = new Section(ClientLimits.DEFAULTS);
+        limits.expose(
+                "client.max.request.bytes",
+                "maxRequestBytes",
+                createRange("bytes", KIB, 32 * MIB),
+                "A connection that announces a larger request is closed at once.");
+        limits.expose(
+                "client.max.connections",
+                "maxConnections",
+                createRange("connections", 1, 1_000_000),
+                "Further connections are closed at once. Keep it below the limit on open files.");
+        limits.expose(
+                "client.max.buffered.bytes",
+                "maxBufferedBytes",
+                createRange("bytes", MIB, 64 * GIB),
+                "Unhandled requests plus unsent responses. Above it, the connection that has held the most for longest is closed.");
+        limits.expose(
+                "client.transfer.timeout.ms",
+                "transferTimeoutMs",
+                createMillis(100),
+                "How long a client may take to send its first request, to finish a request or to take a response.");
+        limits.expose(
+                "client.idle.timeout.ms",
+                "idleTimeoutMs",
+                createMillis(1000),
+                "A connection without requests or responses for this long is closed.");
+        Section api = new Section(KafkaApiSettings.DEFAULTS);
+        api.expose(
+                "produce.max.decompressed.bytes",
+                "maxDecompressedBytes",
+                createRange("bytes", KIB, GIB),
+                "What the compressed batches of one Produce request may expand to.");
+        api.expose(
+                "produce.max.pending.bytes",
+                "maxBrokerRequestBytes",
+                createRange("bytes", MIB, 64 * GIB),
+                "Unanswered requests, over all connections, at which producers are paused.");
+        api.expose(
+                "fetch.max.bytes",
+                "maxFetchBytes",
+                createRange("bytes", KIB, 64 * MIB),
+                "Caps the size that a Fetch request asks for.");
+        api.expose(
+                "fetch.max.pacing.ms",
+                "maxFetchPacingMs",
+                createRange("milliseconds", 0, 1000),
+                "The longest interval between two answers to a caught-up consumer of a busy broker. 0 answers at once.");
+    }
+
+    private static void defineStorageSettings() {
+        Section storage = new Section(StorageSettings.DEFAULTS);
+        storage.expose(
+                "storage.cache.bytes",
+                "cacheBytes",
+                createRange("bytes", 4 * MIB, 1024 * GIB),
+                "The off-heap cache of recent records, allocated as it fills. Keep MaxDirectMemorySize 512 MiB above it.");
+        storage.expose(
+                "storage.checkpoint.interval.bytes",
+                "checkpointIntervalBytes",
+                createRange("bytes", MIB, 512 * GIB),
+                "Write-ahead log bytes between checkpoints; at most half of storage.cache.bytes.");
+        storage.expose(
+                "storage.commit.interval.ns",
+                "commitIntervalNanos",
+                createRange("nanoseconds", 0, 100_000_000),
+                "The tick on which a busy broker syncs its write-ahead log.");
+        storage.expose(
+                "storage.segment.bytes",
+                "segmentBytes",
+                createRange("bytes", 16 * KIB, GIB),
+                "The size at which a partition starts a new segment file.");
+        storage.expose(
+                "storage.writer.threads",
+                "writerThreadCount",
+                createRange("threads", 1, 64),
+                "Threads that write segments.");
+        storage.expose(
+                "storage.reader.threads",
+                "readerThreadCount",
+                createRange("threads", 1, 64),
+                "Threads that read records that have left the cache.");
+        storage.expose(
+                "storage.max.resident.producers",
+                "maxResidentProducers",
+                createRange("entries", 1000, Integer.MAX_VALUE),
+                "Pairs of producer and partition whose sequence is kept in memory; the others are on disk.");
+        storage.expose(
+                "storage.disk.reserve.bytes",
+                "diskReserveBytes",
+                createRange("bytes", 0, 1024 * GIB),
+                "Free space below which writes are refused; capped at an eighth of the disk.");
+    }
+
+    private static void defineBrokerSettings() {
+        Section replication = new Section(ReplicationSettings.DEFAULTS);
+        replication.expose(
+                "replication.send.interval.ns",
+                "sendIntervalNanos",
+                createRange("nanoseconds", 0, 100_000_000),
+                "The tick on which a busy leader sends to its followers.");
+        replication.expose(
+                "replication.stall.timeout.ms",
+                "stallTimeoutMs",
+                createMillis(500),
+                "How long a follower may make no progress before it leaves the in-sync set.");
+        replication.expose(
+                "replication.catch.up.window.bytes",
+                "catchUpWindowBytes",
+                createRange("bytes", 64 * KIB, 32 * MIB),
+                "Bytes in flight from one leader to a broker that is catching up.");
+        Section groups = new Section(GroupSettings.DEFAULTS);
+        groups.expose(
+                "group.offsets.partitions",
+                "offsetsPartitionCount",
+                createRange("partitions", 1, 10_000),
+                "Of the topic that holds committed offsets, when it is created.");
+        groups.expose(
+                "group.min.session.timeout.ms",
+                "minSessionTimeoutMs",
+                createMillis(1),
+                "The lowest session timeout that a classic group member may request.");
+        groups.expose(
+                "group.max.session.timeout.ms",
+                "maxSessionTimeoutMs",
+                createMillis(1),
+                "The highest session timeout that a classic group member may request.");
+        groups.expose(
+                "group.initial.rebalance.delay.ms",
+                "initialRebalanceDelayMs",
+                createMillis(0),
+                "How long an empty classic group waits for further members.");
+        groups.expose(
+                "group.consumer.session.timeout.ms",
+                "consumerSessionTimeoutMs",
+                createMillis(1),
+                "The session timeout of members with group.protocol=consumer.");
+        groups.expose(
+                "group.consumer.heartbeat.interval.ms",
+                "consumerHeartbeatIntervalMs",
+                createMillis(1),
+                "The heartbeat interval of those members.");
+        Section client = new Section(ControllerClientSettings.DEFAULTS);
+        client.expose(
+                "broker.heartbeat.interval.ms",
+                "heartbeatIntervalMs",
+                createMillis(10),
+                "The time between a broker's heartbeats to the active controller.");
+        client.expose(
+                "broker.controller.timeout.ms",
+                "silenceTimeoutMs",
+                createMillis(50),
+                "How long the active controller may be silent before a broker tries the others.");
+    }
+
+    private static void defineControllerSettings() {
+        Section raft = new Section(RaftSettings.DEFAULTS);
+        raft.expose(
+                "controller.heartbeat.interval.ms",
+                "heartbeatIntervalMs",
+                createRange("milliseconds", 10, 10_000),
+                "The time between heartbeats among the controllers.");
+        raft.expose(
+                "controller.missed.heartbeats",
+                "missedHeartbeatLimit",
+                createRange("intervals", 2, 1000),
+                "Silence after which the active controller is replaced.");
+        raft.expose(
+                "controller.lost.voters",
+                "lostVoterIds",
+                ValueType.NODE_IDS,
+                "Controllers that the operator declares lost, so that a starting controller does not wait for them.");
+    }
+
+    private static ValueType<Long> createMillis(long minimum) {
+        return createRange("milliseconds", minimum, 24 * HOUR_MS);
+    }
+
+    private static <T> Setting<T> define(
+            String key, ValueType<T> type, @Nullable String defaultText, String description) {
+        return addSetting(new Setting<>(key, type, defaultText, description, null));
+    }
+
+    @com.google.errorprone.annotations.CanIgnoreReturnValue
+    private static <T> Setting<T> addSetting(Setting<T> setting) {
+        Invariants.checkState(SETTINGS.put(setting.key(), setting) == null, "key=%s is defined twice", setting.key());
+        return setting;
+    }
+
+    private static int computeEditDistance(String source, String target) {
+        int[] distances = IntStream.rangeClosed(0, target.length()).toArray();
+        for (int row = 1; row <= source.length(); row++) {
+            int diagonal = distances[0];
+            distances[0] = row;
+            for (int column = 1; column <= target.length(); column++) {
+                int substitution = diagonal + (source.charAt(row - 1) == target.charAt(column - 1) ? 0 : 1);
+                diagonal = distances[column];
+                distances[column] = Math.min(substitution, 1 + Math.min(diagonal, distances[column - 1]));
+            }
+        }
+        return distances[target.length()];
+    }
+
+    /** The keys that replace components of one module's settings record. */
+    private record Section(Record defaults) {
+        void expose(String key, String componentName, ValueType<?> type, String description) {
+            Object value = SettingsRecords.readComponent(defaults, componentName);
+            String defaultText = value instanceof Collection<?> items
+                    ? items.stream().map(String::valueOf).collect(Collectors.joining(","))
+                    : value.toString();
+            addSetting(new Setting<>(
+                    key, type, defaultText, description, SettingsRecords.findComponent(defaults, componentName)));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package io.epochlog.server.config;
+
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.server.loop.Transport;
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's validated configuration. Every error is an {@link OperatorException} that names the key. Immutable. */
+public final class NodeConfig {
+    private static final int DEFAULT_BROKER_PEER_PORT = 9093;
+    private static final int MAX_FILE_BYTES = 1 << 20;
+    private static final int MAX_AUTO_NETWORK_THREADS = 4;
+
+    private final Map<String, String> textsByKey = new TreeMap<>();
+    private final Path baseDirectory;
+    private final InetAddress listenAddress;
+
+    /** A relative {@code data.directory} starts at {@code baseDirectory}. */
+    public NodeConfig(Map<String, String> entries, Path baseDirectory) {
+        this.baseDirectory = baseDirectory;
+        entries.forEach((key, text) -> textsByKey.put(Catalog.getSetting(key).key(), text.strip()));
+        for (Setting<?> setting : Catalog.getSettings()) {
+            String text = textsByKey.getOrDefault(setting.key(), setting.defaultText());
+            if (text == null) {
+                throw new OperatorException(
+                        setting.key() + " is required: " + setting.type().expectedForm());
+            }
+            var _ = setting.parseValue(text);
+            textsByKey.put(setting.key(), text);
+        }
+        listenAddress = resolveHost(getValue(Catalog.LISTEN_HOST));
+        checkRole();
+        checkListeners();
+    }
+
+    /** Reads a properties file in UTF-8. */
+    public static NodeConfig readFile(Path file) {
+        try {
+            return new NodeConfig(readEntries(file), file.toAbsolutePath().resolveSibling(""));
+        } catch (OperatorException failure) {
+            throw new OperatorException(file + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    public <T> T getValue(Setting<T> setting) {
+        return setting.parseValue(Objects.requireNonNull(textsByKey.get(setting.key())));
+    }
+
+    /** Returns every key with its effective value. */
+    public Map<String, String> getEntries() {
+        return Collections.unmodifiableMap(textsByKey);
+    }
+
+    /** Returns a module's settings record with the configured values in place of its defaults. */
+    public <R extends Record> R applySettings(R defaults) {
+        Map<String, Object> replacements = new HashMap<>();
+        for (Setting<?> setting : Catalog.getSettings()) {
+            var target = setting.target();
+            if (target != null && target.getDeclaringRecord().isInstance(defaults)) {
+                replacements.put(target.getName(), getValue(setting));
+            }
+        }
+        return SettingsRecords.replaceComponents(defaults, replacements);
+    }
+
+    public int getNodeId() {
+        return getValue(Catalog.NODE_ID).intValue();
+    }
+
+    public boolean isBroker() {
+        return getValue(Catalog.NODE_ROLE).equals("broker");
+    }
+
+    public Path getDataDirectory() {
+        return baseDirectory.resolve(getValue(Catalog.DATA_DIRECTORY));
+    }
+
+    public InetSocketAddress getKafkaAddress() {
+        return new InetSocketAddress(listenAddress, getValue(Catalog.KAFKA_PORT).intValue());
+    }
+
+    public InetSocketAddress getMetricsAddress() {
+        return new InetSocketAddress(
+                listenAddress, getValue(Catalog.METRICS_PORT).intValue());
+    }
+
+    public InetSocketAddress getPeerAddress() {
+        Endpoint voter = getValue(Catalog.CONTROLLERS).get(getNodeId());
+        int defaultPort = voter == null ? DEFAULT_BROKER_PEER_PORT : voter.port();
+        return new InetSocketAddress(
+                listenAddress, getValue(Catalog.PEER_PORT).map(Long::intValue).orElse(defaultPort));
+    }
+
+    public BrokerProfile getBrokerProfile() {
+        String host = getValue(Catalog.ADVERTISED_HOST).orElse(getValue(Catalog.LISTEN_HOST));
+        return new BrokerProfile(
+                new Endpoint(host, getKafkaAddress().getPort()),
+                new Endpoint(host, getPeerAddress().getPort()),
+                getValue(Catalog.RACK),
+                getValue(Catalog.MACHINE).orElse(host));
+    }
+
+    public Transport selectTransport() {
+        Transport transport = getValue(Catalog.TRANSPORT)
+                .map(name -> Transport.valueOf(name.toUpperCase(Locale.ROOT)))
+                .orElseGet(Transport::selectDefault);
+        if (!transport.isAvailable()) {
+            throw new OperatorException("network.transport=" + textsByKey.get(Catalog.TRANSPORT.key())
+                    + " is not available on this system");
+        }
+        return transport;
+    }
+
+    /** Leaves a core each to the state thread and to the disk, group and collector threads. */
+    public int computeNetworkThreadCount(int coreCount) {
+        return getValue(Catalog.NETWORK_THREADS)
+                .map(Long::intValue)
+                .orElse(Math.clamp((coreCount - 2) / 2, 0, MAX_AUTO_NETWORK_THREADS));
+    }
+
+    private void checkRole() {
+        int controllerCount = getValue(Catalog.CONTROLLERS).size();
+        if (controllerCount != 1 && controllerCount != 3) {
+            throw new OperatorException("controllers lists " + controllerCount + " nodes; expected 1 or 3");
+        }
+        if (isBroker() == getValue(Catalog.CONTROLLERS).containsKey(getNodeId())) {
+            throw new OperatorException("node.id=%d with node.role=%s must %sbe listed in controllers"
+                    .formatted(getNodeId(), getValue(Catalog.NODE_ROLE), isBroker() ? "not " : ""));
+        }
+    }
+
+    private void checkListeners() {
+        String listenHost = "listen.host=" + getValue(Catalog.LISTEN_HOST);
+        if (!listenAddress.isLoopbackAddress() && !getValue(Catalog.ALLOW_UNAUTHENTICATED)) {
+            throw new OperatorException(listenHost + " is beyond loopback and connections are not authenticated;"
+                    + " set allow.unauthenticated=true if the network is trusted");
+        }
+        if (isBroker()
+                && listenAddress.isAnyLocalAddress()
+                && getValue(Catalog.ADVERTISED_HOST).isEmpty()) {
+            throw new OperatorException(listenHost + " is a wildcard, so advertised.host is required");
+        }
+        if (getPeerAddress().equals(getMetricsAddress())
+                || (isBroker() && List.of(getPeerAddress(), getMetricsAddress()).contains(getKafkaAddress()))) {
+            throw new OperatorException("kafka.port=%d, peer.port=%d and metrics.port=%d must differ"
+                    .formatted(
+                            getKafkaAddress().getPort(),
+                            getPeerAddress().getPort(),
+                            getMetricsAddress().getPort()));
+        }
+    }
+
+    private static InetAddress resolveHost(String host) {
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException failure) {
+            throw new OperatorException("listen.host=" + host + " cannot be resolved", failure);
+        }
+    }
+
+    private static Map<String, String> readEntries(Path file) {
+        Map<String, String> entries = new LinkedHashMap<>();
+        Properties parser = new Properties() {
+            @Override
+            public synchronized @Nullable Object put(Object key, Object value) {
+                if (entries.put((String) key, (String) value) != null) {
+                    throw new OperatorException(key + " is set more than once");
+                }
+                return null;
+            }
+        };
+        try {
+            if (Files.size(file) > MAX_FILE_BYTES) {
+                throw new OperatorException("the file is larger than " + MAX_FILE_BYTES + " bytes");
+            }
+            parser.load(new StringReader(Files.readString(file).replaceFirst("^\\uFEFF", "")));
+        } catch (NoSuchFileException failure) {
+            throw new OperatorException("no such file", failure);
+        } catch (CharacterCodingException failure) {
+            throw new OperatorException("the file is not in UTF-8", failure);
+        } catch (IOException | IllegalArgumentException failure) {
+            throw new OperatorException("cannot read the file: " + failure, failure);
+        }
+        return entries;
+    }
+}

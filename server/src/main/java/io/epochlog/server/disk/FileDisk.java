@@ -1,0 +1,182 @@
+package io.epochlog.server.disk;
+
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A data directory on the real file system, locked against other processes until {@link #close}. Thread-safe. */
+public final class FileDisk implements Disk, Closeable {
+    private static final String LOCK_FILE = ".lock";
+    private static final OpenOption DIRECT = loadDirectOption();
+
+    private final Path root;
+    private final FileStore fileStore;
+    private final FileChannel lockChannel;
+
+    private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel) {
+        this.root = root;
+        this.fileStore = fileStore;
+        this.lockChannel = lockChannel;
+    }
+
+    /** Creates {@code directory} if it is absent, and locks it. The kernel releases the lock when the process ends. */
+    public static FileDisk lockDirectory(Path directory) {
+        Path root = directory.toAbsolutePath().normalize();
+        try {
+            createDurably(root);
+            FileStore fileStore = Files.getFileStore(root);
+            FileChannel lockChannel = openChannel(root.resolve(LOCK_FILE));
+            if (!tryLock(lockChannel)) {
+                lockChannel.close();
+                throw new OperatorException("data.directory=" + root + " is in use by another process");
+            }
+            return new FileDisk(root, fileStore, lockChannel);
+        } catch (IOException failure) {
+            throw new OperatorException("data.directory=" + root + " is not a writable directory: " + failure, failure);
+        }
+    }
+
+    @Override
+    public DiskFile open(String path) throws IOException {
+        return new ChannelFile(openChannel(resolvePath(path)), 1);
+    }
+
+    @Override
+    public DiskFile openDirect(String path) throws IOException {
+        if (BLOCK_SIZE % fileStore.getBlockSize() != 0) {
+            throw new OperatorException("data.directory=%s has blockSize=%d, but direct I/O needs a divisor of %d"
+                    .formatted(root, fileStore.getBlockSize(), BLOCK_SIZE));
+        }
+        return new ChannelFile(openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
+    }
+
+    @Override
+    public ByteBuffer allocateAligned(int sizeBytes) {
+        ByteBuffer memory = ByteBuffer.allocateDirect(Math.addExact(sizeBytes, BLOCK_SIZE));
+        return memory.slice(BLOCK_SIZE - memory.alignmentOffset(0, BLOCK_SIZE), sizeBytes);
+    }
+
+    /** Unlike {@code Files.exists}, reports an I/O error, which must not be mistaken for an empty disk. */
+    @Override
+    public boolean exists(String path) throws IOException {
+        try {
+            Files.readAttributes(resolvePath(path), BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    @Override
+    public List<String> listDirectory(String directory) throws IOException {
+        try (Stream<Path> entries = Files.list(resolvePath(directory))) {
+            return entries.filter(entry -> !entry.equals(root.resolve(LOCK_FILE)))
+                    .map(entry -> entry.getFileName().toString())
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public void createDirectories(String directory) throws IOException {
+        Files.createDirectories(resolvePath(directory));
+    }
+
+    @Override
+    public void syncDirectory(String directory) throws IOException {
+        syncEntries(resolvePath(directory));
+    }
+
+    @Override
+    public void rename(String source, String target) throws IOException {
+        Files.move(resolvePath(source), resolvePath(target), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        Files.deleteIfExists(resolvePath(path));
+    }
+
+    @Override
+    public long getUsableBytes() throws IOException {
+        return fileStore.getUsableSpace();
+    }
+
+    @Override
+    public long getTotalBytes() throws IOException {
+        return fileStore.getTotalSpace();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private Path resolvePath(String path) {
+        Path resolved = root.resolve(path).normalize();
+        Invariants.checkState(resolved.startsWith(root), "path=%s is outside data.directory=%s", path, root);
+        return resolved;
+    }
+
+    private static FileChannel openChannel(Path file, OpenOption... additionalOptions) throws IOException {
+        Set<OpenOption> options = new HashSet<>(List.of(additionalOptions));
+        Collections.addAll(options, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        return FileChannel.open(file, options);
+    }
+
+    /** The JDK exports this class, but naming it causes a compiler warning that cannot be suppressed. */
+    private static OpenOption loadDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException failure) {
+            throw new LinkageError("the module jdk.unsupported is missing", failure);
+        }
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
+    }
+
+    /** Syncs the parent of each directory that it creates; otherwise a power loss could remove the whole directory. */
+    private static void createDurably(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDurably(parent);
+            Files.createDirectories(directory);
+            syncEntries(parent);
+        }
+    }
+
+    private static void syncEntries(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

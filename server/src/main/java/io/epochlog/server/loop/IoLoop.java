@@ -1,0 +1,106 @@
+package io.epochlog.server.loop;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A loop that also carries sockets. One iteration has four phases:
+ *
+ * <ol>
+ *   <li>socket events: peer messages are handled, client requests are only queued;
+ *   <li>timers and tasks;
+ *   <li>low-priority tasks (client requests), then the tasks that those submitted;
+ *   <li>flushes, so that all output of the iteration to one socket shares a system call.
+ * </ol>
+ *
+ * <p>Phases 2 and 3 have a time budget, so no number of client requests delays a peer message or a timer by more than a
+ * few budgets plus one read per ready socket.
+ */
+public final class IoLoop extends ThreadLoop {
+    private static final long PHASE_BUDGET_NANOS = 1_000_000;
+    private static final long NO_WAIT_LIMIT = 0;
+
+    private final NettyLoop nettyLoop;
+    private final Transport transport;
+    private final Thread thread;
+
+    private IoLoop(String threadName, Transport transport, NettyLoop nettyLoop, Consumer<Throwable> failureHandler) {
+        super(nettyLoop, failureHandler);
+        this.nettyLoop = nettyLoop;
+        this.transport = transport;
+        thread = new FastThreadLocalThread(() -> runGuarded(this::runIterations), threadName);
+        thread.setDaemon(true);
+        nettyLoop.setOwningThread(thread);
+    }
+
+    public static IoLoop start(String threadName, Transport transport, Consumer<Throwable> failureHandler) {
+        IoLoop loop = new IoLoop(threadName, transport, new NettyLoop(transport), failureHandler);
+        loop.thread.start();
+        return loop;
+    }
+
+    public Transport getTransport() {
+        return transport;
+    }
+
+    public io.netty.channel.EventLoop getNettyLoop() {
+        return nettyLoop;
+    }
+
+    /** Queues a short task behind all socket events, timers and ordinary tasks. Call on this loop. */
+    public void executeAtLowPriority(Runnable task) {
+        nettyLoop.lowPriorityTasks.add(task);
+    }
+
+    /** Runs {@code task} at the end of the current iteration. Call on this loop. */
+    public void executeAtFlush(Runnable task) {
+        nettyLoop.flushTasks.add(task);
+    }
+
+    /** Closes the loop's sockets and waits for its thread to end. */
+    public void stop() throws InterruptedException {
+        var _ = nettyLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        thread.join();
+    }
+
+    private void runIterations() {
+        while (!nettyLoop.isTerminated()) {
+            nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
+            if (nettyLoop.isShuttingDown()) {
+                continue;
+            }
+            if (!nettyLoop.lowPriorityTasks.isEmpty()) {
+                runLowPriorityTasks();
+                nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
+            }
+            for (Runnable task = nettyLoop.flushTasks.poll(); task != null; task = nettyLoop.flushTasks.poll()) {
+                task.run();
+            }
+        }
+    }
+
+    private void runLowPriorityTasks() {
+        long startNanos = System.nanoTime();
+        do {
+            nettyLoop.lowPriorityTasks.remove().run();
+        } while (!nettyLoop.lowPriorityTasks.isEmpty() && System.nanoTime() - startNanos < PHASE_BUDGET_NANOS);
+    }
+
+    private static final class NettyLoop extends ManualIoEventLoop {
+        final Queue<Runnable> lowPriorityTasks = new ArrayDeque<>();
+        final Queue<Runnable> flushTasks = new ArrayDeque<>();
+
+        NettyLoop(Transport transport) {
+            super(null, transport.createHandlerFactory());
+        }
+
+        @Override
+        protected boolean canBlock() {
+            return lowPriorityTasks.isEmpty();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.epochlog.server.monitoring;
+
+import io.epochlog.runtime.Metrics;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** {@link Metrics} on the Prometheus client. Thread-safe, except that {@link #readGauges} runs on the state thread. */
+public final class PrometheusMetrics implements Metrics {
+    private static final String PREFIX = "epochlog_";
+    private static final double[] BUCKET_SECONDS = {
+        0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10
+    };
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Map<String, Counter> counters = new ConcurrentHashMap<>();
+    private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
+    private final Map<String, LongSupplier> gauges = new ConcurrentHashMap<>();
+    private volatile Map<String, Long> gaugeValues = Map.of();
+    private boolean jvmMetricsRegistered;
+
+    @Override
+    public Counter createCounter(String name, String help) {
+        return counters.computeIfAbsent(
+                name,
+                _ -> io.prometheus.metrics.core.metrics.Counter.builder()
+                        .name(PREFIX + name)
+                        .help(help)
+                        .withoutExemplars()
+                        .register(registry)::inc);
+    }
+
+    @Override
+    public Histogram createHistogram(String name, String help) {
+        return histograms.computeIfAbsent(name, _ -> {
+            var histogram = io.prometheus.metrics.core.metrics.Histogram.builder()
+                    .name(PREFIX + name)
+                    .help(help)
+                    .classicOnly()
+                    .classicUpperBounds(BUCKET_SECONDS)
+                    .withoutExemplars()
+                    .register(registry);
+            return durationNanos -> histogram.observe(durationNanos / 1e9);
+        });
+    }
+
+    /** Registering a name again replaces its supplier. */
+    @Override
+    public void registerGauge(String name, String help, LongSupplier value) {
+        if (gauges.put(name, value) == null) {
+            GaugeWithCallback.builder()
+                    .name(PREFIX + name)
+                    .help(help)
+                    .callback(callback -> {
+                        Long lastValue = gaugeValues.get(name);
+                        if (lastValue != null) {
+                            callback.call((double) lastValue);
+                        }
+                    })
+                    .register(registry);
+        }
+    }
+
+    Map<String, Long> readGauges() {
+        Map<String, Long> values = new HashMap<>();
+        gauges.forEach((name, supplier) -> values.put(name, supplier.getAsLong()));
+        return values;
+    }
+
+    /** Returns the Prometheus text format. Gauges that are absent from {@code currentGaugeValues} are left out. */
+    synchronized byte[] formatMetrics(Map<String, Long> currentGaugeValues) throws IOException {
+        if (!jvmMetricsRegistered) {
+            // Deferred to the first scrape, because loading the management classes would slow every start.
+            jvmMetricsRegistered = true;
+            JvmMemoryMetrics.builder().register(registry);
+            JvmBufferPoolMetrics.builder().register(registry);
+            JvmGarbageCollectorMetrics.builder().register(registry);
+            ProcessMetrics.builder().register(registry);
+        }
+        gaugeValues = currentGaugeValues;
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(output, registry.scrape());
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,68 @@
+package io.epochlog.server.peer;
+
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.PeerService;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first bytes in each direction of a peer connection. The initiator offers a range of protocol versions; the acceptor
+ * answers with the highest that both support as a range of one. Messages follow, each behind a four-byte length.
+ */
+record Handshake(int minVersion, int maxVersion, int serviceIndex, int senderId, int receiverId) {
+    static final int SIZE_BYTES = 18;
+    static final int MIN_VERSION = 1;
+    static final int MAX_VERSION = 1;
+    private static final int MAGIC = 0x45504F43;
+
+    static Handshake createOffer(PeerService service, int senderId, int receiverId) {
+        return new Handshake(MIN_VERSION, MAX_VERSION, getServiceIndex(service), senderId, receiverId);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // PeerService defines its ordinals as wire values.
+    static int getServiceIndex(PeerService service) {
+        return service.ordinal();
+    }
+
+    /** Returns null if {@code source} does not hold a whole handshake yet. */
+    static @Nullable Handshake readFrom(ByteBuf source) {
+        if (source.readableBytes() >= Integer.BYTES && source.getInt(source.readerIndex()) != MAGIC) {
+            throw new MalformedDataException("not an epochlog peer; Kafka clients connect to kafka.port");
+        }
+        if (source.readableBytes() < SIZE_BYTES) {
+            return null;
+        }
+        source.skipBytes(Integer.BYTES);
+        return new Handshake(
+                source.readUnsignedShort(),
+                source.readUnsignedShort(),
+                source.readUnsignedShort(),
+                source.readInt(),
+                source.readInt());
+    }
+
+    ByteBuf encode() {
+        return Unpooled.buffer(SIZE_BYTES)
+                .writeInt(MAGIC)
+                .writeShort(minVersion)
+                .writeShort(maxVersion)
+                .writeShort(serviceIndex)
+                .writeInt(senderId)
+                .writeInt(receiverId);
+    }
+
+    /** Checks that the local node is the intended receiver and shares a version, and returns the answer. */
+    Handshake negotiateAnswer(int localNodeId) {
+        if (receiverId != localNodeId) {
+            throw new MalformedDataException("node.id=%d expects node.id=%d at this address, but this is node.id=%d"
+                    .formatted(senderId, receiverId, localNodeId));
+        }
+        int version = Math.min(maxVersion, MAX_VERSION);
+        if (version < Math.max(minVersion, MIN_VERSION)) {
+            throw new MalformedDataException("node.id=%d has protocol versions %d..%d, but this node has %d..%d"
+                    .formatted(senderId, minVersion, maxVersion, MIN_VERSION, MAX_VERSION));
+        }
+        return new Handshake(version, version, serviceIndex, /* senderId= */ receiverId, /* receiverId= */ senderId);
+    }
+}

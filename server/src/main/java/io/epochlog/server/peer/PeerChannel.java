@@ -1,0 +1,220 @@
+package io.epochlog.server.peer;
+
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.Timer;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerNetwork;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.loop.ThrottledLog;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One peer connection, confined to the state thread. Messages wait in {@code earlyMessages} until the handshake is
+ * complete. The listener is null before an accepted connection's handshake and after the connection has ended.
+ */
+final class PeerChannel implements PeerConnection {
+    private static final int MAX_READS_PER_EVENT = 16;
+    /** Far above what any protocol's flow control allows; bounds the memory that a frozen peer can hold. */
+    private static final int MAX_UNSENT_BYTES = 2 * PeerNetwork.MAX_MESSAGE_BYTES;
+
+    private static final long CLOSE_TIMEOUT_MS = 1000;
+
+    private final IoLoop loop;
+    private final ThrottledLog log;
+    private final Consumer<Handshake> handshakeHandler;
+    private final Timer handshakeTimer;
+    private final List<ByteBuffer> earlyMessages = new ArrayList<>();
+    private final Runnable flushTask = this::flushMessages;
+    private @Nullable Channel channel;
+    private @Nullable PeerListener listener;
+    private int remoteNodeId = -1;
+    private boolean established;
+    private boolean closed;
+    private boolean flushRequested;
+
+    /** The {@code handshakeHandler} calls {@link #establish} or closes the connection. */
+    PeerChannel(IoLoop loop, ThrottledLog log, long timeoutMs, BiConsumer<PeerChannel, Handshake> handshakeHandler) {
+        this.loop = loop;
+        this.log = log;
+        this.handshakeHandler = handshake -> handshakeHandler.accept(this, handshake);
+        handshakeTimer = loop.scheduleMs(timeoutMs, () -> abort(CloseReason.CLOSED));
+    }
+
+    void setRemoteNodeId(int nodeId) {
+        remoteNodeId = nodeId;
+    }
+
+    void setListener(PeerListener peerListener) {
+        listener = closed ? null : peerListener;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Installs the pipeline. A TLS handler belongs in front of it. */
+    void attachChannel(Channel socketChannel) {
+        channel = socketChannel;
+        Sockets.configureChannel(socketChannel, MAX_READS_PER_EVENT);
+        socketChannel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
+        socketChannel.pipeline().addLast(new Decoder());
+    }
+
+    void sendHandshake(Handshake handshake) {
+        writeBuffer(handshake.encode());
+    }
+
+    void establish() {
+        established = true;
+        handshakeTimer.cancel();
+        earlyMessages.forEach(this::send);
+        earlyMessages.clear();
+    }
+
+    @Override
+    public int getRemoteNodeId() {
+        return remoteNodeId;
+    }
+
+    @Override
+    public void send(ByteBuffer message) {
+        int length = message.remaining();
+        Invariants.checkState(length <= PeerNetwork.MAX_MESSAGE_BYTES, "messageBytes=%d exceeds the limit", length);
+        if (closed) {
+            return;
+        }
+        if (!established) {
+            earlyMessages.add(message.duplicate());
+            return;
+        }
+        ByteBuf frame = Objects.requireNonNull(channel).alloc().directBuffer(Integer.BYTES + length);
+        writeBuffer(frame.writeInt(length).writeBytes(message.duplicate()));
+    }
+
+    @Override
+    public void close() {
+        Channel closingChannel = channel;
+        if (!markClosed() || closingChannel == null) {
+            return;
+        }
+        if (established) {
+            var _ = closingChannel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            loop.scheduleMs(CLOSE_TIMEOUT_MS, () -> Sockets.closeChannel(closingChannel));
+        } else {
+            Sockets.closeChannel(closingChannel);
+        }
+    }
+
+    /** Ends the connection and tells the listener. Never called from inside a method of {@link PeerConnection}. */
+    void abort(CloseReason reason) {
+        PeerListener lastListener = listener;
+        markClosed();
+        if (channel != null) {
+            Sockets.closeChannel(channel);
+        }
+        if (lastListener != null) {
+            loop.runGuarded(() -> lastListener.handleClose(reason));
+        }
+    }
+
+    private boolean markClosed() {
+        boolean wasOpen = !closed;
+        closed = true;
+        listener = null;
+        handshakeTimer.cancel();
+        return wasOpen;
+    }
+
+    private void writeBuffer(ByteBuf buffer) {
+        var _ = Objects.requireNonNull(channel).write(buffer);
+        if (!flushRequested) {
+            flushRequested = true;
+            loop.executeAtFlush(flushTask);
+        }
+    }
+
+    private void flushMessages() {
+        flushRequested = false;
+        Channel openChannel = Objects.requireNonNull(channel).flush();
+        if (openChannel.isActive() && !openChannel.isWritable()) {
+            reject("unsent messages exceed " + MAX_UNSENT_BYTES + " bytes");
+        }
+    }
+
+    private void reject(@Nullable String reason) {
+        log.logWarning("Closing the peer connection with %s: %s"
+                .formatted(Objects.requireNonNull(channel).remoteAddress(), reason));
+        abort(CloseReason.CLOSED);
+    }
+
+    /** Splits the input into the handshake and messages. A message is passed on as a view of the read buffer. */
+    private final class Decoder extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+            try {
+                if (!established && !closed) {
+                    Handshake handshake = Handshake.readFrom(input);
+                    if (handshake != null) {
+                        handshakeHandler.accept(handshake);
+                    }
+                }
+                deliverMessages(input);
+            } catch (MalformedDataException failure) {
+                reject(failure.getMessage());
+            } catch (RuntimeException | Error failure) {
+                loop.reportFailure(failure);
+            }
+            if (closed) {
+                input.skipBytes(input.readableBytes());
+            }
+        }
+
+        private void deliverMessages(ByteBuf input) {
+            while (established && listener != null && input.readableBytes() >= Integer.BYTES) {
+                int length = input.getInt(input.readerIndex());
+                if (length < 0 || length > PeerNetwork.MAX_MESSAGE_BYTES) {
+                    throw new MalformedDataException("messageBytes=" + length + " is outside the limit");
+                }
+                if (input.readableBytes() < Integer.BYTES + length) {
+                    return;
+                }
+                ByteBuffer message = input.nioBuffer(input.readerIndex() + Integer.BYTES, length);
+                input.skipBytes(Integer.BYTES + length);
+                listener.handleMessage(message.slice());
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            abort(CloseReason.CLOSED);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause instanceof IOException) {
+                Sockets.closeChannel(context.channel());
+            } else {
+                loop.reportFailure(cause);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.epochlog.server.peer;
+
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerNetwork;
+import io.epochlog.runtime.network.PeerService;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.loop.ThrottledLog;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.util.NetUtil;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/** The {@link PeerNetwork} over TCP. All of its sockets belong to the state thread, so a message needs no hand-off. */
+public final class TcpPeerNetwork implements PeerNetwork {
+    private final int localNodeId;
+    private final IoLoop loop;
+    private final long connectTimeoutMs;
+    private final Map<Integer, Function<PeerConnection, PeerListener>> acceptorsByServiceIndex = new HashMap<>();
+    private final ThrottledLog log = new ThrottledLog(TcpPeerNetwork.class);
+    /** Name resolution blocks. Threads are created on demand, so that one slow name delays no other. */
+    private final ExecutorService resolver = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("resolver").daemon().factory());
+
+    /** The {@code connectTimeoutMs} covers name resolution, the TCP connect and the handshake. */
+    public TcpPeerNetwork(int localNodeId, IoLoop loop, long connectTimeoutMs) {
+        this.localNodeId = localNodeId;
+        this.loop = loop;
+        this.connectTimeoutMs = connectTimeoutMs;
+    }
+
+    /** Binds the peer port and returns its number. Blocks, so the caller is not the state thread. */
+    public int bindPort(InetSocketAddress address) {
+        Channel listener = Sockets.bindListener(loop, address, "peer.port", this::acceptChannel);
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    @Override
+    public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
+        acceptorsByServiceIndex.put(Handshake.getServiceIndex(service), acceptor);
+    }
+
+    @Override
+    public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {
+        Handshake offer = Handshake.createOffer(service, localNodeId, nodeId);
+        PeerChannel connection =
+                new PeerChannel(loop, log, connectTimeoutMs, (peer, answer) -> handleAnswer(peer, offer, answer));
+        connection.setRemoteNodeId(nodeId);
+        connection.setListener(listener);
+        Runnable resolution = () -> {
+            InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
+            loop.execute(() -> connectSocket(connection, address, offer));
+        };
+        if (NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host())) {
+            resolution.run();
+        } else {
+            resolver.execute(resolution);
+        }
+        return connection;
+    }
+
+    private void connectSocket(PeerChannel connection, InetSocketAddress address, Handshake offer) {
+        if (connection.isClosed()) {
+            return;
+        }
+        if (address.isUnresolved()) {
+            log.logWarning("Cannot resolve host=" + address.getHostString() + " of node.id=" + offer.receiverId());
+            connection.abort(CloseReason.CLOSED);
+            return;
+        }
+        Channel channel;
+        try {
+            channel = loop.getTransport().getChannelFactory().newChannel();
+        } catch (ChannelException failure) {
+            log.logWarning("Cannot create a socket: " + failure.getCause());
+            connection.abort(CloseReason.CLOSED);
+            return;
+        }
+        registerChannel(connection, channel);
+        var _ = channel.connect(address)
+                .addListener(result -> loop.runGuarded(() -> {
+                    if (result.isSuccess()) {
+                        connection.sendHandshake(offer);
+                    } else {
+                        connection.abort(classifyConnectFailure(result.cause()));
+                    }
+                }));
+    }
+
+    /**
+     * REFUSED triggers an election at once, so it means ECONNREFUSED and nothing else. Timeouts are also {@code
+     * ConnectException}s; only the message tells them apart. The native transports include the Linux error number.
+     */
+    static CloseReason classifyConnectFailure(Throwable cause) {
+        String message = String.valueOf(cause.getMessage());
+        boolean refused = cause instanceof ConnectException
+                && (message.contains("Connection refused") || message.contains("error(-111)"));
+        return refused ? CloseReason.REFUSED : CloseReason.CLOSED;
+    }
+
+    private void acceptChannel(Channel channel) {
+        registerChannel(new PeerChannel(loop, log, connectTimeoutMs, this::handleOffer), channel);
+    }
+
+    private void registerChannel(PeerChannel connection, Channel channel) {
+        connection.attachChannel(channel);
+        var _ = loop.getNettyLoop().register(channel);
+    }
+
+    private void handleOffer(PeerChannel connection, Handshake offer) {
+        Handshake answer = offer.negotiateAnswer(localNodeId);
+        Function<PeerConnection, PeerListener> acceptor = acceptorsByServiceIndex.get(offer.serviceIndex());
+        if (acceptor == null) {
+            connection.close();
+            return;
+        }
+        connection.setRemoteNodeId(offer.senderId());
+        connection.sendHandshake(answer);
+        connection.establish();
+        connection.setListener(acceptor.apply(connection));
+    }
+
+    private void handleAnswer(PeerChannel connection, Handshake offer, Handshake answer) {
+        Handshake confirmed = answer.negotiateAnswer(localNodeId);
+        if (confirmed.receiverId() != offer.receiverId() || confirmed.serviceIndex() != offer.serviceIndex()) {
+            throw new MalformedDataException("answer=" + answer + " does not match offer=" + offer);
+        }
+        connection.establish();
+    }
+}

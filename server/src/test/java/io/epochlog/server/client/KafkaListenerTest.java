@@ -1,0 +1,243 @@
+package io.epochlog.server.client;
+
+import static io.epochlog.server.LoopFixture.runOnLoop;
+import static io.epochlog.server.LoopFixture.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.kafka.ClientConnection;
+import io.epochlog.server.LoopFixture;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Transport;
+import io.epochlog.server.monitoring.PrometheusMetrics;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+@ParameterizedClass
+@MethodSource("listConfigurations")
+class KafkaListenerTest {
+    private static final int MIB = 1 << 20;
+    private static final long LONG_TIMEOUT_MS = 600_000;
+
+    private final LoopFixture fixture = new LoopFixture();
+    private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    private final List<Socket> sockets = new ArrayList<>();
+    private final IoLoop stateLoop;
+    private final List<IoLoop> networkLoops;
+    private int port;
+
+    KafkaListenerTest(Transport transport, int networkThreadCount) {
+        stateLoop = fixture.startLoop(transport);
+        networkLoops = Stream.generate(() -> fixture.startLoop(transport))
+                .limit(networkThreadCount)
+                .toList();
+    }
+
+    static Stream<Arguments> listConfigurations() {
+        return LoopFixture.listTransports()
+                .flatMap(transport -> Stream.of(Arguments.of(transport, 0), Arguments.of(transport, 1)));
+    }
+
+    @AfterEach
+    void stopLoops() throws Exception {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        fixture.stopLoops();
+    }
+
+    @Test
+    void answersPipelinedRequestsOfAnySizeInOrder() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        Random random = new Random(1);
+        List<byte[]> requests = new ArrayList<>();
+        for (int index = 0; index < 3000; index++) {
+            byte[] request = new byte[5 + random.nextInt(index % 500 == 0 ? 2 * MIB : 300)];
+            random.nextBytes(request);
+            requests.add(request);
+        }
+        CompletableFuture<Void> sender = CompletableFuture.runAsync(
+                () -> requests.forEach(request -> sendRequest(socket, request)), Thread::startVirtualThread);
+
+        for (byte[] expected : requests) {
+            assertThat(readResponse(socket)).isEqualTo(expected);
+        }
+        sender.join();
+    }
+
+    @Test
+    void closesOnlyTheConnectionWithBadInput() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket healthy = connect();
+        for (int requestSize : new int[] {ClientLimits.DEFAULTS.maxRequestBytes() + 1, -1, 0}) {
+            Socket socket = connect();
+            socket.getOutputStream().write(encodeInt(requestSize));
+            assertClosed(socket);
+        }
+        Socket socket = connect();
+        sendRequest(socket, EchoSession.FAIL_DECODING);
+        assertClosed(socket);
+        assertAnswers(healthy);
+    }
+
+    @Test
+    void sendsQueuedResponsesBeforeClosing() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        sendRequest(socket, encodeInt(400_000));
+        sendRequest(socket, EchoSession.CLOSE);
+
+        assertThat(readResponse(socket)).hasSize(400_000);
+        assertClosed(socket);
+    }
+
+    @Test
+    void handlesRequestsSentJustBeforeDisconnect() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        try (Socket socket = connect()) {
+            for (int index = 0; index < 100; index++) {
+                sendRequest(socket, EchoSession.RECORD);
+            }
+        }
+        for (int index = 0; index < 100; index++) {
+            assertThat(takeNext(events)).isEqualTo("request");
+        }
+        assertThat(takeNext(events)).isEqualTo("closed");
+    }
+
+    @Test
+    void holdsRequestsWhilePaused() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        sendRequest(socket, EchoSession.PAUSE);
+        ClientConnection connection = (ClientConnection) takeNext(events);
+        assertAnswers(connect());
+        sendRequest(socket, EchoSession.RECORD);
+        assertAnswers(connect());
+        assertThat(events).isEmpty();
+
+        runOnLoop(stateLoop, () -> connection.setReadingPaused(false));
+        assertThat(takeNext(events)).isEqualTo("request");
+    }
+
+    @Test
+    void reportsWritabilityOfSlowReader() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        sendRequest(socket, encodeInt(32 * MIB));
+        assertThat(takeNext(events)).isEqualTo("unwritable");
+        assertAnswers(connect());
+
+        assertThat(readResponse(socket)).hasSize(32 * MIB);
+        assertThat(takeNext(events)).isEqualTo("writable");
+    }
+
+    @Test
+    void refusesConnectionsOverTheLimitUntilOneCloses() throws Exception {
+        startListener(new ClientLimits(MIB, 1, 8 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        Socket first = connect();
+        assertAnswers(first);
+        assertThat(connect().getInputStream().read()).isEqualTo(-1);
+
+        first.close();
+        assertThat(takeNext(events)).isEqualTo("closed");
+        assertAnswers(connect());
+    }
+
+    @Test
+    void closesTheLargestHolderWhenBuffersAreFull() throws Exception {
+        startListener(new ClientLimits(MIB, 100, 2 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        Socket healthy = connect();
+        for (int index = 0; index < 50; index++) {
+            connect().getOutputStream().write(encodeInt(MIB));
+        }
+        assertAnswers(healthy);
+        assertThat(events).as("a length prefix alone holds no memory").isEmpty();
+
+        for (int index = 0; index < 3; index++) {
+            connect().getOutputStream().write(Arrays.copyOf(encodeInt(MIB), MIB));
+        }
+        assertThat(takeNext(events)).isEqualTo("closed");
+        assertAnswers(healthy);
+    }
+
+    @Test
+    void closesSilentStalledAndNonReadingClients() throws Exception {
+        startListener(new ClientLimits(MIB, 100, 64 * MIB, 200, LONG_TIMEOUT_MS));
+        assertClosed(connect());
+        Socket stalled = connect();
+        stalled.getOutputStream().write(new byte[] {0, 0, 0, 2, 7, 7, 0, 0});
+        assertThat(takeNext(events)).isEqualTo("closed");
+
+        sendRequest(connect(), encodeInt(32 * MIB));
+        Object event = takeNext(events);
+        assertThat(event.equals("unwritable") ? takeNext(events) : event).isEqualTo("closed");
+    }
+
+    private void startListener(ClientLimits limits) {
+        port = new KafkaListener(
+                        stateLoop,
+                        networkLoops,
+                        limits,
+                        new PrometheusMetrics(),
+                        link -> new EchoSession(link, events::add))
+                .bindPort(LoopFixture.ANY_LOOPBACK_PORT);
+    }
+
+    private Socket connect() throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(LoopFixture.TIMEOUT_MS);
+        sockets.add(socket);
+        return socket;
+    }
+
+    private void assertClosed(Socket socket) throws Exception {
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        assertThat(takeNext(events)).isEqualTo("closed");
+    }
+
+    private static void assertAnswers(Socket socket) throws IOException {
+        sendRequest(socket, new byte[] {7, 8});
+        assertThat(readResponse(socket)).containsExactly(7, 8);
+    }
+
+    private static byte[] encodeInt(int value) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
+    }
+
+    private static void sendRequest(Socket socket, byte... request) {
+        try {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(4 + request.length)
+                            .putInt(request.length)
+                            .put(request)
+                            .array());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static byte[] readResponse(Socket socket) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        return input.readNBytes(input.readInt());
+    }
+}

@@ -1,0 +1,108 @@
+package io.epochlog.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.kafka.KafkaApiSettings;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.network.Endpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+    private static final String BROKER =
+            "node.id=1\nnode.role=broker\ndata.directory=data\ncontrollers=7@127.0.0.1:23900\n";
+
+    @TempDir
+    Path directory;
+
+    private NodeConfig readConfig(String text) throws IOException {
+        return NodeConfig.readFile(Files.writeString(directory.resolve("node.properties"), text));
+    }
+
+    @Test
+    void readsFileWithByteOrderMarkCrlfAndStraySpaces() throws IOException {
+        NodeConfig config = readConfig("\uFEFFnode.id = 8 \r\n\r\n# comment\r\n  node.role=Controller\t\r\n"
+                + "data.directory=data \r\ncontrollers= 7@localhost:23900 , 8@[::1]:23901,9@localhost:23902,\r\n");
+
+        assertThat(config.isBroker()).isFalse();
+        assertThat(config.getDataDirectory()).isEqualTo(directory.resolve("data"));
+        assertThat(config.getValue(Catalog.CONTROLLERS))
+                .isEqualTo(Map.of(
+                        9,
+                        new Endpoint("localhost", 23_902),
+                        7,
+                        new Endpoint("localhost", 23_900),
+                        8,
+                        new Endpoint("::1", 23_901)));
+        assertThat(config.getPeerAddress()).isEqualTo(new InetSocketAddress("127.0.0.1", 23_901));
+    }
+
+    @Test
+    void replacesOnlyConfiguredComponentsOfModuleSettings() throws IOException {
+        NodeConfig config = readConfig(BROKER + "fetch.max.pacing.ms=7");
+
+        assertThat(config.applySettings(KafkaApiSettings.DEFAULTS))
+                .isEqualTo(KafkaApiSettings.DEFAULTS.withMaxFetchPacingMs(7));
+        assertThat(config.applySettings(ReplicationSettings.DEFAULTS)).isEqualTo(ReplicationSettings.DEFAULTS);
+    }
+
+    @Test
+    void usesNetworkThreadsFromFourCores() throws IOException {
+        NodeConfig config = readConfig(BROKER);
+
+        assertThat(IntStream.of(1, 2, 3, 4, 8, 64).map(config::computeNetworkThreadCount))
+                .containsExactly(0, 0, 0, 1, 3, 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            kafka.prot=1                                   | unknown key kafka.prot; did you mean kafka.port?
+            kafka.port=70000                               | kafka.port=70000 is invalid: expected a port from 1 to 65535
+            kafka.port=9094                                | must differ
+            node.id=2                                      | node.id is set more than once
+            allow.unauthenticated=yes                      | expected true or false
+            listen.host=0.0.0.0                            | set allow.unauthenticated=true
+            listen.host=0.0.0.0;allow.unauthenticated=true | advertised.host is required
+            rack=\\uZZZZ                                    | cannot read the file
+            """)
+    void namesTheCauseOfAnError(String lines, String expectedMessage) {
+        assertThatThrownBy(() -> readConfig(BROKER + lines.replace(';', '\n')))
+                .isInstanceOf(OperatorException.class)
+                .hasMessageContaining("node.properties: ")
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            node.id=1         | ''                            | node.id is required
+            node.id=1         | node.id=7                     | must not be listed in controllers
+            broker            | controller                    | must be listed in controllers
+            7@127.0.0.1:23900 | 127.0.0.1:23900               | expected id@host:port
+            7@127.0.0.1:23900 | 7@localhost:1,7@localhost:2   | distinct IDs
+            7@127.0.0.1:23900 | 7@localhost:1,8@localhost:1   | distinct IDs and addresses
+            """)
+    void checksRequiredKeys(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> readConfig(BROKER.replace(original, replacement)))
+                .isInstanceOf(OperatorException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void manualListsEverySetting() throws IOException {
+        Path expectedTable = Files.writeString(Path.of("target/configuration-table.md"), Catalog.formatTable());
+
+        assertThat(Files.readString(Path.of("../docs/configuration.md")))
+                .withFailMessage("docs/configuration.md must end with the table in %s", expectedTable.toAbsolutePath())
+                .endsWith(Catalog.formatTable());
+    }
+}

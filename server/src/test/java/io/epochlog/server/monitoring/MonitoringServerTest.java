@@ -1,0 +1,71 @@
+package io.epochlog.server.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.server.LoopFixture;
+import io.epochlog.server.loop.ThreadLoop;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class MonitoringServerTest {
+    private final ThreadLoop loop = ThreadLoop.createWorker("state", Throwable::printStackTrace);
+    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final MonitoringServer server = MonitoringServer.start(LoopFixture.ANY_LOOPBACK_PORT, loop, metrics);
+
+    @AfterEach
+    void stopServer() {
+        server.stop();
+    }
+
+    private HttpResponse<String> getPath(String path) throws Exception {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            URI uri = URI.create("http://127.0.0.1:" + server.getPort() + path);
+            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    @Test
+    void exportsMetricsAndReadsGaugesOnTheStateThread() throws Exception {
+        metrics.createCounter("events_total", "Events.").add(2);
+        metrics.createCounter("events_total", "Events.").increment();
+        metrics.createHistogram("sync_seconds", "Syncs.").recordNanos(2_000_000);
+        metrics.registerGauge(
+                "on_state_thread",
+                "Test.",
+                () -> Thread.currentThread().getName().equals("state") ? 1 : 0);
+        server.markStarted(() -> true);
+
+        assertThat(getPath("/metrics").body())
+                .contains("epochlog_events_total 3.0", "epochlog_on_state_thread 1.0", "jvm_memory_used_bytes")
+                .contains(
+                        "epochlog_sync_seconds_bucket{le=\"0.001\"} 0",
+                        "epochlog_sync_seconds_bucket{le=\"0.0025\"} 1");
+    }
+
+    @Test
+    void reportsHealthDuringRecoveryServiceAndStall() throws Exception {
+        assertThat(getPath("/health/live").statusCode()).isEqualTo(200);
+        assertThat(getPath("/health/ready").statusCode()).isEqualTo(503);
+        server.markStarted(() -> false);
+        assertThat(getPath("/health/ready").statusCode()).isEqualTo(503);
+        server.markStarted(() -> true);
+        assertThat(getPath("/health/ready").statusCode()).isEqualTo(200);
+
+        CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+        loop.execute(stallEnd::join);
+        assertThat(getPath("/health/live").statusCode()).isEqualTo(503);
+        stallEnd.complete(null);
+    }
+
+    @Test
+    void escapesTextThatCouldForgeLogLines() {
+        assertThat(Logging.escapeText("größe\r\nINFO \033[2J")).isEqualTo("größe\\u000d\\u000aINFO \\u001b[2J");
+    }
+}

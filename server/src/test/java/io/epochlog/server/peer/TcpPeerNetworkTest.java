@@ -1,0 +1,182 @@
+package io.epochlog.server.peer;
+
+import static io.epochlog.server.LoopFixture.callOnLoop;
+import static io.epochlog.server.LoopFixture.runOnLoop;
+import static io.epochlog.server.LoopFixture.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
+import io.epochlog.server.LoopFixture;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Transport;
+import io.netty.channel.ConnectTimeoutException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+@ParameterizedClass
+@MethodSource("io.epochlog.server.LoopFixture#listTransports")
+class TcpPeerNetworkTest {
+    private static final int ACCEPTOR_ID = 2;
+
+    private final LoopFixture fixture = new LoopFixture();
+    private final RecordingListener initiatorEvents = new RecordingListener();
+    private final RecordingListener acceptorEvents = new RecordingListener();
+    private final IoLoop loop;
+    private final TcpPeerNetwork initiator;
+    private final TcpPeerNetwork acceptor;
+    private final int port;
+
+    TcpPeerNetworkTest(Transport transport) {
+        loop = fixture.startLoop(transport);
+        initiator = new TcpPeerNetwork(1, loop, LoopFixture.TIMEOUT_MS);
+        acceptor = new TcpPeerNetwork(ACCEPTOR_ID, loop, LoopFixture.TIMEOUT_MS);
+        port = acceptor.bindPort(LoopFixture.ANY_LOOPBACK_PORT);
+        runOnLoop(
+                loop,
+                () -> acceptor.listen(PeerService.RAFT, connection -> {
+                    connection.send(ByteBuffer.allocate(4).putInt(0, connection.getRemoteNodeId()));
+                    return acceptorEvents;
+                }));
+    }
+
+    @AfterEach
+    void stopLoops() throws InterruptedException {
+        fixture.stopLoops();
+    }
+
+    private PeerConnection connect(TcpPeerNetwork network, int nodeId, int targetPort, PeerService service) {
+        return callOnLoop(
+                loop, () -> network.connect(nodeId, new Endpoint("localhost", targetPort), service, initiatorEvents));
+    }
+
+    @Test
+    void deliversMessagesInOrderAndThenTheClose() throws InterruptedException {
+        Random random = new Random(1);
+        List<ByteBuffer> messages = new ArrayList<>();
+        for (int size : new int[] {1, 0, 5_000_000, 3, 16_384, 70_000, 9}) {
+            byte[] content = new byte[size];
+            random.nextBytes(content);
+            messages.add(ByteBuffer.wrap(content));
+        }
+        PeerConnection connection = callOnLoop(loop, () -> {
+            PeerConnection pending =
+                    initiator.connect(ACCEPTOR_ID, new Endpoint("127.0.0.1", port), PeerService.RAFT, initiatorEvents);
+            messages.forEach(pending::send);
+            return pending;
+        });
+
+        assertThat(takeNext(initiatorEvents.events))
+                .isEqualTo(ByteBuffer.allocate(4).putInt(0, 1));
+        for (ByteBuffer expected : messages) {
+            assertThat(takeNext(acceptorEvents.events)).isEqualTo(expected);
+        }
+        runOnLoop(loop, () -> {
+            connection.send(messages.getLast());
+            connection.close();
+        });
+        assertThat(takeNext(acceptorEvents.events)).isEqualTo(messages.getLast());
+        assertThat(takeNext(acceptorEvents.events)).isEqualTo(CloseReason.CLOSED);
+        assertThat(initiatorEvents.events).isEmpty();
+    }
+
+    @Test
+    void reportsRefusedWhereNoProcessListens() throws Exception {
+        try (Socket boundWithoutListening = new Socket()) {
+            boundWithoutListening.bind(LoopFixture.ANY_LOOPBACK_PORT);
+            connect(initiator, ACCEPTOR_ID, boundWithoutListening.getLocalPort(), PeerService.RAFT);
+
+            assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.REFUSED);
+        }
+    }
+
+    @Test
+    void reportsClosedForWrongNodeAbsentServiceAndSilentPeer() throws Exception {
+        connect(initiator, 99, port, PeerService.RAFT);
+        assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.CLOSED);
+        connect(initiator, ACCEPTOR_ID, port, PeerService.REPLICATION);
+        assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.CLOSED);
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            connect(new TcpPeerNetwork(1, loop, 50), ACCEPTOR_ID, silent.getLocalPort(), PeerService.RAFT);
+            assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.CLOSED);
+        }
+        assertThat(TcpPeerNetwork.classifyConnectFailure(new ConnectTimeoutException("connection timed out")))
+                .isEqualTo(CloseReason.CLOSED);
+    }
+
+    @Test
+    void closesConnectionOnMalformedMessageAndStopsOnOtherExceptions() throws InterruptedException {
+        acceptorEvents.failure = new MalformedDataException("expected");
+        PeerConnection first = connect(initiator, ACCEPTOR_ID, port, PeerService.RAFT);
+        runOnLoop(loop, () -> first.send(ByteBuffer.allocate(1)));
+        assertThat(takeNext(acceptorEvents.events)).isEqualTo(CloseReason.CLOSED);
+        assertThat(fixture.failures).isEmpty();
+
+        acceptorEvents.failure = new IllegalStateException("expected");
+        PeerConnection second = connect(initiator, ACCEPTOR_ID, port, PeerService.RAFT);
+        runOnLoop(loop, () -> second.send(ByteBuffer.allocate(1)));
+        assertThat(takeNext(fixture.failures)).isSameAs(acceptorEvents.failure);
+    }
+
+    @Test
+    void closesConnectionWithoutTheMagicNumber() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream().write(new byte[] {0, 0, 0, 20});
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void negotiatesTheHighestSharedVersion() {
+        assertThat(new Handshake(1, 9, 0, 1, 2).negotiateAnswer(2)).isEqualTo(new Handshake(1, 1, 0, 2, 1));
+        assertThatThrownBy(() -> new Handshake(8, 9, 0, 1, 2).negotiateAnswer(2))
+                .hasMessageContaining("protocol versions 8..9");
+    }
+
+    @Test
+    void namesThePortThatIsInUse() {
+        assertThatThrownBy(() -> initiator.bindPort(new InetSocketAddress("127.0.0.1", port)))
+                .isInstanceOf(OperatorException.class)
+                .hasMessageStartingWith("cannot listen on listen.host=127.0.0.1 peer.port=" + port);
+    }
+
+    private static final class RecordingListener implements PeerListener {
+        final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+        volatile RuntimeException failure;
+
+        @Override
+        public void handleMessage(ByteBuffer message) {
+            if (failure != null) {
+                throw failure;
+            }
+            events.add(ByteBuffer.allocate(message.remaining()).put(message).flip());
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            events.add(reason);
+        }
+    }
+}
