@@ -155,7 +155,7 @@ public final class RaftMetadataLog implements MetadataLog {
         if (voter == null) {
             LOGGER.warn(
                     "A starting controller needs a report from every other controller; waiting for {}. If one is"
-                            + " permanently dead, start an empty node with its ID or declare it lost",
+                            + " permanently dead, start an empty node with its ID or name it in controller.lost.voters",
                     context.guard().getAwaitedPeerIds().stream()
                             .map(id -> context.getLink(id).describeState())
                             .toList());
@@ -171,7 +171,7 @@ public final class RaftMetadataLog implements MetadataLog {
         }
         for (int lostId : context.config().settings().lostVoterIds()) {
             if (lostId != context.config().localId() && context.getLink(lostId).isResponsive()) {
-                LOGGER.warn("voterId={} is declared lost but responds; remove the declaration", lostId);
+                LOGGER.warn("voterId={} responds; remove it from controller.lost.voters", lostId);
             }
         }
     }
