@@ -29,6 +29,7 @@ final class ClassicMember {
 
     String memberId = "";
     String instanceId;
+    byte[] subscriptionOverride;
     int generationId;
     int sessionTimeoutMs = 45_000;
     List<String> topicNames = List.of("events");
@@ -53,8 +54,11 @@ final class ClassicMember {
         request.protocols()
                 .add(new JoinGroupRequestProtocol()
                         .setName("range")
-                        .setMetadata(Utils.toArray(ConsumerProtocol.serializeSubscription(
-                                new ConsumerPartitionAssignor.Subscription(topicNames)))));
+                        .setMetadata(
+                                subscriptionOverride != null
+                                        ? subscriptionOverride
+                                        : Utils.toArray(ConsumerProtocol.serializeSubscription(
+                                                new ConsumerPartitionAssignor.Subscription(topicNames)))));
         return fixture.<JoinGroupResponseData>send(request, version).thenCompose(response -> {
             memberId = response.memberId();
             generationId = response.generationId();

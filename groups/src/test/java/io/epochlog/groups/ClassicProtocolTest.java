@@ -160,6 +160,18 @@ class ClassicProtocolTest {
         assertThat(fixture.getCount("group_unexpected_errors_total")).isZero();
     }
 
+    /** A stored group that could not be replayed would stop every broker that becomes its coordinator. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 7, 40})
+    void reloadsGroupWithMalformedSubscription(int byteCount) {
+        ClassicMember member = new ClassicMember(fixture, 9);
+        member.subscriptionOverride = new byte[byteCount];
+        fixture.simulation.getRandom().nextBytes(member.subscriptionOverride);
+        formGroup(member);
+        fixture.restartBroker();
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+
     private String getGroupType() {
         return fixture.<ListGroupsResponseData>call(new ListGroupsRequestData(), 5)
                 .groups()

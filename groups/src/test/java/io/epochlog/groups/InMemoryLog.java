@@ -17,6 +17,7 @@ final class InMemoryLog {
     long highWatermark;
     long committedOffset;
     int largestBatchBytes;
+    int contentHash;
     boolean readsFail;
 
     InMemoryLog(Simulation simulation) {
@@ -26,6 +27,7 @@ final class InMemoryLog {
     long appendBatch(ByteBuffer batch) {
         BatchHeader.assignPosition(batch, batch.position(), endOffset, 0);
         largestBatchBytes = Math.max(largestBatchBytes, batch.remaining());
+        contentHash = 31 * contentHash + batch.hashCode();
         batches.put(endOffset, batch);
         return endOffset++;
     }

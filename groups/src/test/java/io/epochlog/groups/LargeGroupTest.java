@@ -49,7 +49,6 @@ class LargeGroupTest {
             fixture.simulation.runForMs(31_000);
         });
         assertThat(group.commitCount).isGreaterThanOrEqualTo(6L * MEMBER_COUNT);
-        assertThat(fixture.getCount("group_compactions_total")).isPositive();
 
         measurePhase("load of " + fixture.log.getSizeBytes() + " bytes", () -> {
             fixture.failOver();

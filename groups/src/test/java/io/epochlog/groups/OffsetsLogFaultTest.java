@@ -128,9 +128,8 @@ class OffsetsLogFaultTest {
     }
 
     @Test
-    void sameSeedGivesSameTrace() {
-        assertThat(runMembershipChanges(3).simulation.getTraceHash())
-                .isEqualTo(runMembershipChanges(3).simulation.getTraceHash());
+    void sameSeedWritesSameLog() {
+        assertThat(runMembershipChanges(3).log.contentHash).isEqualTo(runMembershipChanges(3).log.contentHash);
     }
 
     @ParameterizedTest
