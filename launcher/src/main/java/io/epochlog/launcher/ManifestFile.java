@@ -70,6 +70,9 @@ final class ManifestFile {
                 throw new LauncherException(
                         "%s does not have format=%s and format_version=%d".formatted(file, FORMAT, FORMAT_VERSION));
             }
+            if (!tree.hasNonNull("nodes") || !tree.hasNonNull("spec")) {
+                throw new LauncherException(file + " lacks the field nodes or spec");
+            }
             Document document = MAPPER.treeToValue(tree, Document.class);
             Map<Integer, NodeProcess> processes = new TreeMap<>();
             for (NodeEntry entry : document.nodes()) {

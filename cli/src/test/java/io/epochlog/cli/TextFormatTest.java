@@ -1,0 +1,46 @@
+package io.epochlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+class TextFormatTest {
+    @Test
+    void tableAlignsColumnsAndEscapesControlCharacters() {
+        assertThat(new Table("GROUP", "ISR")
+                        .addRow("a\n\033[2J", List.of(1, 2))
+                        .addRow(null, List.of())
+                        .toString())
+                .isEqualTo("""
+                GROUP         ISR
+                a\\x0a\\x1b[2J  1,2
+                -             -""");
+    }
+
+    @Test
+    void lineReaderSkipsEmptyLinesAndKeepsBytes() throws IOException {
+        LineReader reader =
+                new LineReader(new ByteArrayInputStream(new byte[] {'\r', '\n', ' ', -1, '\r', '\n', '\n', 'b'}), 10);
+        assertThat(reader.readLine()).containsExactly(' ', -1);
+        assertThat(reader.readLine()).containsExactly('b');
+        assertThat(reader.getLineNumber()).isEqualTo(4);
+        assertThat(reader.readLine()).isNull();
+    }
+
+    @Test
+    void jsonRecordKeepsBinaryValue() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        RecordPrinter printer = new RecordPrinter(output, true, null);
+        printer.printRecord(new ConsumerRecord<>("events", 1, 7, new byte[] {'k'}, new byte[] {-1, 0}));
+        printer.flushOutput();
+        assertThat(output.toString(StandardCharsets.UTF_8))
+                .contains("\"key\":\"k\",\"value\":{\"base64\":\"/wA=\"}")
+                .endsWith("}\n");
+    }
+}

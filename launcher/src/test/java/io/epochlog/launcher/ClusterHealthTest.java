@@ -1,0 +1,40 @@
+package io.epochlog.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterHealthTest {
+    @ParameterizedTest
+    @CsvSource({
+        "0 1 2, 0, 0 1 2, HEALTHY",
+        "0 1 2, 0, 0 1, DEGRADED",
+        "0 1, 0, 0 1 2, DEGRADED",
+        "0 1 2, 0, 0, UNAVAILABLE",
+        "0 2, 0, 0 1, UNAVAILABLE",
+        "1 2, 0, 0 1 2, UNAVAILABLE",
+        "0 1 2, , 0 1, UNAVAILABLE"
+    })
+    void classifiesPartition(String liveBrokers, Integer leader, String isr, ClusterHealth.Status expectedStatus) {
+        TopicPartitionInfo partition = new TopicPartitionInfo(
+                0, leader == null ? null : new Node(leader, "host", 1), parseNodes("0 1 2"), parseNodes(isr));
+        ClusterHealth health = ClusterHealth.evaluateHealth(
+                parseNodes(liveBrokers).stream().map(Node::id).toList(),
+                List.of(new TopicDescription("events", false, List.of(partition))));
+        assertThat(health.status()).isEqualTo(expectedStatus);
+        assertThat(health.formatSummary().contains("events-0"))
+                .isEqualTo(expectedStatus != ClusterHealth.Status.HEALTHY);
+    }
+
+    private static List<Node> parseNodes(String ids) {
+        return Stream.of(ids.split(" "))
+                .map(id -> new Node(Integer.parseInt(id), "host", 1))
+                .toList();
+    }
+}
