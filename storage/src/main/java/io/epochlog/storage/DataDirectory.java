@@ -64,6 +64,9 @@ final class DataDirectory {
         FileIo.syncDirectory(disk, "");
         if (!initialized) {
             Checkpoint.FORMAT.writeFile(disk, CHECKPOINT, Checkpoint.EMPTY);
+        }
+        // Also restores a damaged copy, since nothing else ever rewrites this file.
+        if (!initialized || !disk.readFile(IDENTITY).equals(DirectoryIdentity.FORMAT.encodeValue(identity, 0))) {
             DirectoryIdentity.FORMAT.writeFile(disk, IDENTITY, identity);
         }
         return identity;
@@ -73,7 +76,10 @@ final class DataDirectory {
         try {
             return DirectoryIdentity.FORMAT.readFile(disk, IDENTITY);
         } catch (DamagedDataException e) {
-            throw new OperatorException("cannot identify the data directory as a broker's: " + e.getMessage(), e);
+            throw new OperatorException(
+                    "cannot identify the data directory as a broker's: " + e.getMessage()
+                            + "; if it is this broker's, move its content away and the broker rebuilds its replicas",
+                    e);
         }
     }
 

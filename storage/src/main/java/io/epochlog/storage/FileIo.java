@@ -37,7 +37,7 @@ final class FileIo {
     }
 
     static void syncPath(Disk disk, String path) {
-        try (DiskFile file = disk.openDirect(path)) {
+        try (DiskFile file = disk.open(path)) {
             syncFile(file, path);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open path=" + path + " for fsync", e);

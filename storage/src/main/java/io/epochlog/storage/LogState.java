@@ -20,6 +20,7 @@ final class LogState {
     private long logStartOffset;
     private long highWatermark;
     private long generation;
+    private int residentProducerCount;
     private boolean deleted;
 
     /** Whether the log has changed since the last checkpoint began. */
@@ -85,6 +86,13 @@ final class LogState {
         boolean wasClean = !dirty;
         dirty = true;
         return wasClean;
+    }
+
+    /** Returns the previous count. */
+    int replaceResidentProducerCount(int count) {
+        int previousCount = residentProducerCount;
+        residentProducerCount = count;
+        return previousCount;
     }
 
     void markDeleted() {

@@ -22,6 +22,7 @@ final class PrefixVerifier {
                 reader.scanChunks(
                         partitionId,
                         segment,
+                        null,
                         chunk -> verifier.verifiedOffset = Math.min(chunk.endOffset(), segment.endOffset()));
             }
         } catch (DamagedDataException e) {

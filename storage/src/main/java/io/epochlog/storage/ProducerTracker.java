@@ -146,15 +146,21 @@ final class ProducerTracker {
         }
     }
 
-    /** Builds the table on a reader thread: after a restart, and to spill idle entries once it is over its share. */
+    /** Builds the table on a reader thread: after a restart, and to spill idle entries if it has more than an equal share of an exhausted limit. */
     private void loadTableIfNeeded() {
+        if (log.isDeleted()) {
+            return;
+        }
+        int maxTotal = context.settings().maxResidentProducers();
+        long freeCount = maxTotal - store.updateResidentProducers(log, table.getSize());
+        long equalShare = maxTotal / Math.max(1, store.getLogCount());
         int maxSize = Math.clamp(
-                context.settings().maxResidentProducers() / Math.max(1, store.getLogCount()), 1, MAX_TABLE_SIZE);
+                table.isLoaded() ? Math.max(equalShare, table.getSize() + freeCount) : equalShare, 1, MAX_TABLE_SIZE);
         if (loadingTable || (table.isLoaded() && table.getSize() <= maxSize)) {
             return;
         }
         StoredLog storedLog = log.getStoredLog();
-        if (storedLog.getEndOffset() == tableOffset || log.isDeleted()) {
+        if (storedLog.getEndOffset() == tableOffset) {
             return;
         }
         loadingTable = true;
@@ -170,6 +176,7 @@ final class ProducerTracker {
                     if (canOverlay(generation, storedLog.getEndOffset())) {
                         table = loadedTable;
                         addBatches(log.getCachedBatches().findIndex(storedLog.getEndOffset()));
+                        store.updateResidentProducers(log, table.getSize());
                     }
                 },
                 damage -> {

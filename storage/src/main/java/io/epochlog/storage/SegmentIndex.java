@@ -17,7 +17,7 @@ import java.util.List;
 final class SegmentIndex {
     private static final int MAGIC = 0x454C4958;
     private static final int FILE_HEADER_BYTES = 8;
-    private static final int ENTRY_HEADER_BYTES = 4;
+    private static final int ENTRY_HEADER_BYTES = 8;
 
     private SegmentIndex() {}
 
@@ -50,6 +50,11 @@ final class SegmentIndex {
                         baseOffset + reader.readLong());
             }
         }
+    }
+
+    /** Consecutive entries, and the cursor after them. */
+    record Prefix(List<Entry> entries, IndexCursor end) {
+        static final Prefix EMPTY = new Prefix(List.of(), IndexCursor.START);
     }
 
     /** Receives the batches that have a producer ID, in log order. */
@@ -86,8 +91,18 @@ final class SegmentIndex {
                     .writeLong(entry.maxTimestampMs())
                     .writeBytes(entry.producerFields())
                     .toBuffer();
-            addPart(ByteBuffer.allocate(ENTRY_HEADER_BYTES).putInt(0, body.remaining()), end.checksum());
-            addPart(body, FileIo.computeChecksum(end.checksum(), body));
+            int checksum = FileIo.computeChecksum(end.checksum(), body);
+            addPart(
+                    ByteBuffer.allocate(ENTRY_HEADER_BYTES)
+                            .putInt(body.remaining())
+                            .putInt(checksum)
+                            .flip(),
+                    checksum);
+            addPart(body, checksum);
+            return end;
+        }
+
+        IndexCursor getEnd() {
             return end;
         }
 
@@ -125,38 +140,33 @@ final class SegmentIndex {
         return new Entry(chunkPosition, batches.limit(), baseOffset, endOffset, maxTimestampMs, fields.toBuffer());
     }
 
-    /** Parses {@code content}, the bytes of an index file from {@code start} to {@code end}. */
-    static List<Entry> parseEntries(ByteBuffer content, IndexCursor start, IndexCursor end)
-            throws DamagedDataException {
-        if (start.position() == 0
-                && (content.remaining() < FILE_HEADER_BYTES
-                        || content.getInt() != MAGIC
-                        || content.getInt() != FileIo.FORMAT_VERSION)) {
-            throw new DamagedDataException("the index has no valid header");
-        }
-        List<ByteBuffer> bodies = new ArrayList<>();
-        int checksum = start.checksum();
-        while (content.remaining() >= ENTRY_HEADER_BYTES) {
+    /** Parses the valid entries at the start of {@code content}, the bytes of an index file from {@code start} on. */
+    static Prefix parsePrefix(ByteBuffer content, IndexCursor start) {
+        List<Entry> entries = new ArrayList<>();
+        IndexCursor end = start;
+        boolean validHeader = start.position() > 0
+                || (content.remaining() >= FILE_HEADER_BYTES
+                        && content.getInt() == MAGIC
+                        && content.getInt() == FileIo.FORMAT_VERSION);
+        while (validHeader && content.remaining() >= ENTRY_HEADER_BYTES) {
             int length = content.getInt();
-            if (length <= 0 || length > content.remaining()) {
-                throw new DamagedDataException("an index entry has length=" + length);
+            int checksum = content.getInt();
+            if (length <= 0
+                    || length > content.remaining()
+                    || checksum != FileIo.computeChecksum(end.checksum(), content.slice(content.position(), length))) {
+                break;
             }
-            bodies.add(content.slice(content.position(), length));
+            WireReader body = new WireReader(content.slice(content.position(), length));
+            entries.add(new Entry(
+                    body.readInt(),
+                    body.readInt(),
+                    body.readLong(),
+                    body.readLong(),
+                    body.readLong(),
+                    body.readBytes()));
             content.position(content.position() + length);
-            checksum = FileIo.computeChecksum(checksum, bodies.getLast());
+            end = new IndexCursor(start.position() + content.position(), checksum);
         }
-        if (!end.equals(new IndexCursor(start.position() + content.position(), checksum))) {
-            throw new DamagedDataException("the index does not end at cursor=" + end);
-        }
-        return bodies.stream()
-                .map(WireReader::new)
-                .map(body -> new Entry(
-                        body.readInt(),
-                        body.readInt(),
-                        body.readLong(),
-                        body.readLong(),
-                        body.readLong(),
-                        body.readBytes()))
-                .toList();
+        return new Prefix(entries, end);
     }
 }

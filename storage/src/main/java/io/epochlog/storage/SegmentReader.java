@@ -106,56 +106,95 @@ final class SegmentReader {
     /** Returns at least the index entries from {@code start} to the segment's end offset. */
     List<SegmentIndex.Entry> readIndex(PartitionId partitionId, Segment segment, IndexCursor start)
             throws DamagedDataException {
-        String path = segment.getIndexPath(partitionId);
+        SegmentIndex.Prefix prefix = readIndexPrefix(partitionId, segment, start);
+        if (prefix.end().equals(segment.indexEnd())) {
+            return prefix.entries();
+        }
+        // A power loss usually costs only the last entries, so the whole segment is scanned only as a last resort.
         try {
-            ByteBuffer content = ByteBuffer.allocate(segment.indexEnd().position() - start.position());
-            FileIo.readRange(disk, path, false, content, start.position());
-            return SegmentIndex.parseEntries(content, start, segment.indexEnd());
+            prefix = extendIndex(partitionId, segment, readIndexPrefix(partitionId, segment, IndexCursor.START));
+            if (prefix.end().equals(segment.indexEnd())) {
+                return prefix.entries();
+            }
         } catch (DamagedDataException e) {
-            LOG.debug("Rebuilding path={}: {}", path, e.getMessage());
-            List<SegmentIndex.Entry> entries = new ArrayList<>();
-            scanChunks(partitionId, segment, entries::add);
-            saveIndex(path, entries);
-            return entries;
+            LOG.debug("Cannot extend the index of path={}: {}", segment.getPath(partitionId), e.getMessage());
+        }
+        return extendIndex(partitionId, segment, SegmentIndex.Prefix.EMPTY).entries();
+    }
+
+    /**
+     * Verifies the segment's chunks in order without the index, and passes each intact one to {@code visitor}. Damage
+     * past the end offset of a truncated segment only ends the scan.
+     *
+     * @param previous the chunk after which to start, or null for the start of the segment
+     */
+    void scanChunks(
+            PartitionId partitionId,
+            Segment segment,
+            SegmentIndex.@Nullable Entry previous,
+            Consumer<SegmentIndex.Entry> visitor)
+            throws DamagedDataException {
+        int position = previous == null ? 0 : previous.getEndPosition();
+        long offset = previous == null ? segment.baseOffset() : previous.endOffset();
+        try {
+            while (position < segment.sizeBytes()) {
+                SegmentIndex.Entry entry = readChunk(partitionId, segment, position);
+                if (entry.baseOffset() != offset) {
+                    throw new DamagedDataException("path=" + segment.getPath(partitionId) + " has baseOffset="
+                            + entry.baseOffset() + " at expectedOffset=" + offset);
+                }
+                visitor.accept(entry);
+                position = entry.getEndPosition();
+                offset = entry.endOffset();
+            }
+        } catch (DamagedDataException e) {
+            if (offset < segment.endOffset()) {
+                throw e;
+            }
         }
     }
 
-    /** Verifies the segment's chunks in order without the index, and passes each intact one to {@code visitor}. */
-    void scanChunks(PartitionId partitionId, Segment segment, Consumer<SegmentIndex.Entry> visitor)
+    private SegmentIndex.Entry readChunk(PartitionId partitionId, Segment segment, int position)
             throws DamagedDataException {
         String path = segment.getPath(partitionId);
-        int position = 0;
-        for (long offset = segment.baseOffset(); offset < segment.endOffset(); ) {
-            ByteBuffer chunk = readRange(path, position, Disk.BLOCK_SIZE);
-            int batchBytes = SegmentChunks.readBatchBytes(chunk);
-            if (batchBytes > Disk.BLOCK_SIZE - SegmentChunks.HEADER_BYTES
-                    && batchBytes < segment.sizeBytes() - position) {
-                chunk = readRange(path, position, SegmentChunks.getChunkSize(batchBytes));
-            }
-            SegmentIndex.Entry entry = SegmentIndex.describeChunk(
-                    position, SegmentChunks.verifyChunk(chunk, segment.getChecksumSalt(partitionId), path, position));
-            if (entry.baseOffset() != offset) {
-                throw new DamagedDataException(
-                        "path=" + path + " has baseOffset=" + entry.baseOffset() + " at expectedOffset=" + offset);
-            }
-            visitor.accept(entry);
-            position = entry.getEndPosition();
-            offset = entry.endOffset();
+        ByteBuffer chunk = readRange(path, position, Disk.BLOCK_SIZE);
+        int batchBytes = SegmentChunks.readBatchBytes(chunk);
+        if (batchBytes > Disk.BLOCK_SIZE - SegmentChunks.HEADER_BYTES && batchBytes < segment.sizeBytes() - position) {
+            chunk = readRange(path, position, SegmentChunks.getChunkSize(batchBytes));
+        }
+        return SegmentIndex.describeChunk(
+                position, SegmentChunks.verifyChunk(chunk, segment.getChecksumSalt(partitionId), path, position));
+    }
+
+    private SegmentIndex.Prefix readIndexPrefix(PartitionId partitionId, Segment segment, IndexCursor start) {
+        ByteBuffer content = ByteBuffer.allocate(segment.indexEnd().position() - start.position());
+        try {
+            FileIo.readRange(disk, segment.getIndexPath(partitionId), false, content, start.position());
+            return SegmentIndex.parsePrefix(content, start);
+        } catch (DamagedDataException e) {
+            return SegmentIndex.Prefix.EMPTY;
         }
     }
 
-    private void saveIndex(String path, List<SegmentIndex.Entry> entries) {
-        if (indexRebuilds == null) {
-            return;
+    /** Adds the entries of the chunks that follow {@code prefix}, and saves them. */
+    private SegmentIndex.Prefix extendIndex(PartitionId partitionId, Segment segment, SegmentIndex.Prefix prefix)
+            throws DamagedDataException {
+        List<SegmentIndex.Entry> entries = new ArrayList<>(prefix.entries());
+        SegmentIndex.Builder builder = new SegmentIndex.Builder(prefix.end());
+        scanChunks(partitionId, segment, entries.isEmpty() ? null : entries.getLast(), entry -> {
+            entries.add(entry);
+            builder.addEntry(entry);
+        });
+        if (indexRebuilds != null) {
+            indexRebuilds.increment();
+            try {
+                builder.writeFile(disk, segment.getIndexPath(partitionId));
+            } catch (IOException e) {
+                LOG.warn(
+                        "Cannot save the rebuilt index path={}: {}", segment.getIndexPath(partitionId), e.getMessage());
+            }
         }
-        indexRebuilds.increment();
-        SegmentIndex.Builder builder = new SegmentIndex.Builder(IndexCursor.START);
-        entries.forEach(builder::addEntry);
-        try {
-            builder.writeFile(disk, path);
-        } catch (IOException e) {
-            LOG.warn("Cannot save the rebuilt index path={}: {}", path, e.getMessage());
-        }
+        return new SegmentIndex.Prefix(entries, builder.getEnd());
     }
 
     private static List<SegmentIndex.Entry> selectChunks(

@@ -20,6 +20,7 @@ final class StoreState {
     private final Set<PartitionId> damagedPartitions = new TreeSet<>();
     private List<LogState> dirtyLogs = new ArrayList<>();
     private long metadataIndex;
+    private long residentProducerCount;
     private boolean allPartitionsDamaged;
 
     StoreState(Checkpoint checkpoint) {
@@ -81,6 +82,12 @@ final class StoreState {
         allPartitionsDamaged = true;
     }
 
+    /** Records the size of one log's producer table, and returns the sum over all logs. */
+    long updateResidentProducers(LogState log, int count) {
+        residentProducerCount += count - log.replaceResidentProducerCount(count);
+        return residentProducerCount;
+    }
+
     void markDirty(LogState log) {
         if (log.markDirty()) {
             dirtyLogs.add(log);
@@ -111,7 +118,9 @@ final class StoreState {
             case WalEntry.InstallSnapshot install ->
                 getLogForUpdate(install.partitionId()).installSnapshot(install.snapshot());
             case WalEntry.DeleteLog delete -> {
-                getLogForUpdate(delete.partitionId()).markDeleted();
+                LogState log = getLogForUpdate(delete.partitionId());
+                log.markDeleted();
+                updateResidentProducers(log, 0);
                 logs.remove(delete.partitionId());
                 damagedPartitions.remove(delete.partitionId());
             }

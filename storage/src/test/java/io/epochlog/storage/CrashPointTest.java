@@ -1,0 +1,204 @@
+package io.epochlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Crashes at every file operation of a truncation, a checkpoint, a recovery and a repair (H10, F3). */
+class CrashPointTest {
+    private static final int SEEDS_PER_CRASH_POINT = 4;
+    private static final int VALUE_BYTES = 700;
+    private static final List<EpochEntry> HISTORY =
+            List.of(new EpochEntry(1, 0), new EpochEntry(2, 10), new EpochEntry(3, 20));
+
+    private List<ByteBuffer> batches;
+    private boolean confirmed;
+
+    @Test
+    void truncationChangesLogHistoryAndProducersTogether() {
+        for (boolean checkpointed : new boolean[] {false, true}) {
+            int operationCount = crashAtEveryOperation(
+                    fixture -> {
+                        appendThreeEpochs(fixture);
+                        if (checkpointed) {
+                            fixture.evictCache();
+                        }
+                    },
+                    fixture -> {
+                        fixture.awaitCompletion(done -> fixture.getLog().truncate(new LogPosition(2, 15), true, done));
+                        fixture.awaitDurable();
+                        confirmed = true;
+                        fixture.forceCheckpoint();
+                    },
+                    fixture -> {
+                        int endOffset = (int) fixture.getLog().getLogEndOffset();
+                        assertThat(endOffset).isIn(confirmed ? List.of(15) : List.of(15, 30));
+                        checkLog(fixture, 0, endOffset);
+                        if (endOffset == 15) {
+                            assertThat(readQuarantine(fixture)).isEqualTo(batches.subList(15, 30));
+                        }
+                    });
+            assertThat(operationCount).isGreaterThan(10);
+        }
+    }
+
+    @Test
+    void checkpointKeepsUncommittedTailAndProducerState() {
+        int operationCount = crashAtEveryOperation(
+                fixture -> {
+                    appendThreeEpochs(fixture);
+                    fixture.getLog().advanceHighWatermark(25);
+                    fixture.getLog().advanceLogStart(22);
+                    fixture.awaitDurable();
+                },
+                StoreFixture::forceCheckpoint,
+                fixture -> checkLog(fixture, 22, 30));
+        assertThat(operationCount).isGreaterThan(20);
+    }
+
+    @Test
+    void recoveryCanBeInterrupted() {
+        int operationCount = crashAtEveryOperation(
+                fixture -> {
+                    appendThreeEpochs(fixture);
+                    fixture.forceCheckpoint();
+                    fixture.awaitCompletion(done -> fixture.getLog().truncate(new LogPosition(2, 15), false, done));
+                    fixture.awaitDurable();
+                    fixture.node.kill();
+                },
+                fixture -> {
+                    fixture.openStore();
+                    fixture.forceCheckpoint();
+                },
+                fixture -> checkLog(fixture, 0, 15));
+        assertThat(operationCount).isGreaterThan(10);
+    }
+
+    @Test
+    void recoveryFromWalDamageKeepsReportingIt() {
+        crashAtEveryOperation(
+                fixture -> {
+                    batches = fixture.appendEpoch(1, 10, 100);
+                    fixture.awaitDurable();
+                    fixture.appendEpoch(2, 20, 100);
+                    fixture.awaitDurable();
+                    fixture.appendEpoch(3, 30, 100);
+                    fixture.awaitDurable();
+                    fixture.node.kill();
+                    fixture.damageWalFrame(Disk.BLOCK_SIZE);
+                },
+                StoreFixture::openStore,
+                fixture -> {
+                    assertThat(fixture.store.getDiskReport().allPartitionsDamaged())
+                            .isTrue();
+                    checkLog(fixture, 0, 10);
+                });
+    }
+
+    @Test
+    void repairKeepsReportingDamageUntilItIsDiscarded() {
+        crashAtEveryOperation(
+                fixture -> {
+                    appendThreeEpochs(fixture);
+                    fixture.evictCache();
+                    fixture.disk.flipBit(fixture.listFiles(".segment").get(3), (2 * Disk.BLOCK_SIZE + 100) * 8L);
+                    // If the power loss took the index, reads fail from the start of the damaged segment.
+                    assertThat(fixture.readLog(fixture.getLog()).size()).isIn(12, 14);
+                    fixture.awaitDurable();
+                },
+                fixture -> {
+                    fixture.beginIncarnation();
+                    fixture.forceCheckpoint();
+                },
+                fixture -> {
+                    fixture.beginIncarnation();
+                    checkLog(fixture, 0, 14);
+                    assertThat(fixture.store.getDiskReport().damagedPartitions())
+                            .isEmpty();
+                });
+    }
+
+    @Test
+    void initializationCanBeInterrupted() {
+        crashAtEveryOperation(
+                fixture -> {
+                    fixture.node.kill();
+                    fixture.disk.wipe();
+                },
+                fixture -> {
+                    fixture.openStore();
+                    fixture.beginIncarnation();
+                    confirmed = true;
+                },
+                fixture -> {
+                    DiskReport report = fixture.store.getDiskReport();
+                    assertThat(report.allPartitionsDamaged()).isFalse();
+                    assertThat(!confirmed || StoreFixture.CLUSTER_ID.equals(report.clusterId()))
+                            .isTrue();
+                });
+    }
+
+    /** Returns the number of file operations of {@code action}. */
+    private int crashAtEveryOperation(
+            Consumer<StoreFixture> setUp, Consumer<StoreFixture> action, Consumer<StoreFixture> check) {
+        for (int operationCount = 0; ; operationCount++) {
+            boolean crashed = false;
+            for (int seed = 0; seed < SEEDS_PER_CRASH_POINT; seed++) {
+                StoreFixture fixture = StoreFixture.startStore(operationCount * 100L + seed);
+                setUp.accept(fixture);
+                confirmed = false;
+                fixture.disk.crashAfterOperations(operationCount);
+                try {
+                    action.accept(fixture);
+                    crashed |= !fixture.node.isRunning();
+                    fixture.node.losePower();
+                } catch (StoreFixture.ProcessStoppedException e) {
+                    crashed = true;
+                }
+                fixture.openStore();
+                check.accept(fixture);
+                fixture.evictCache();
+                check.accept(fixture);
+            }
+            if (!crashed) {
+                return operationCount;
+            }
+        }
+    }
+
+    private void appendThreeEpochs(StoreFixture fixture) {
+        batches = new ArrayList<>();
+        HISTORY.forEach(
+                entry -> batches.addAll(fixture.appendEpoch(entry.epoch(), entry.startOffset() + 10, VALUE_BYTES)));
+        fixture.awaitDurable();
+    }
+
+    private void checkLog(StoreFixture fixture, int startOffset, int endOffset) {
+        PartitionLog log = fixture.getLog();
+        assertThat(fixture.readLog(log)).isEqualTo(batches.subList(startOffset, endOffset));
+        assertThat(log.getEpochHistory().getEntries()).isEqualTo(HISTORY.subList(0, Math.ceilDiv(endOffset, 10)));
+        assertThat(fixture.checkSequence(log, 1, 0, endOffset, 1)).isEqualTo(new SequenceCheck.Next());
+        assertThat(fixture.checkSequence(log, 1, 0, endOffset - 5, 1))
+                .isEqualTo(new SequenceCheck.Duplicate(endOffset - 5));
+    }
+
+    private static List<ByteBuffer> readQuarantine(StoreFixture fixture) {
+        try {
+            StoreInspector inspector = StoreInspector.open(fixture.disk, fixture.settings);
+            List<ByteBuffer> saved = new ArrayList<>();
+            inspector.visitQuarantinedBatches(inspector.listQuarantineFiles().getFirst(), saved::add);
+            return saved;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

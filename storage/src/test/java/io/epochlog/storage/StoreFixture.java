@@ -1,0 +1,197 @@
+package io.epochlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.testkit.SimulatedDisk;
+import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One store on a simulated node, with blocking forms of its asynchronous calls. */
+final class StoreFixture implements StorageListener {
+    static final UUID CLUSTER_ID = new UUID(7, 7);
+    static final PartitionId PARTITION = createPartitionId(0);
+    static final long TIMEOUT_MS = 60_000;
+
+    final Simulation simulation;
+    final SimulatedNode node;
+    final SimulatedDisk disk;
+    final StorageSettings settings;
+    final Map<PartitionId, LogPosition> reportedPositions = new HashMap<>();
+    WalLogStore store;
+    int damageEventCount;
+    private long incarnation;
+
+    /** Ends a blocking call whose process has crashed. */
+    static final class ProcessStoppedException extends RuntimeException {}
+
+    StoreFixture(long seed, StorageSettings settings) {
+        this.settings = settings;
+        simulation = new Simulation(seed);
+        node = simulation.getNode(1);
+        disk = node.getDisk();
+    }
+
+    static StoreFixture startStore(long seed) {
+        StoreFixture fixture = new StoreFixture(seed, StorageSettings.TINY);
+        fixture.openStore();
+        return fixture;
+    }
+
+    static PartitionId createPartitionId(int index) {
+        return new PartitionId(new UUID(1, 2), index);
+    }
+
+    @Override
+    public void handleDurablePosition(PartitionLog log) {
+        reportedPositions.put(log.getPartitionId(), log.getDurablePosition());
+    }
+
+    @Override
+    public void handleDamage() {
+        damageEventCount++;
+    }
+
+    void openStore() {
+        NodeRuntime runtime = node.start();
+        store = awaitResult(callback -> runtime.loop().execute(() -> {
+            try {
+                callback.accept(WalLogStore.open(runtime, settings));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+        store.setListener(this);
+    }
+
+    void restartAfterPowerLoss() {
+        node.losePower();
+        openStore();
+    }
+
+    PartitionLog getLog() {
+        return store.getOrCreateLog(PARTITION);
+    }
+
+    long getCount(String name) {
+        return node.getMetrics().getCount("storage_" + name + "_total");
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        simulation.runUntil(() -> !node.isRunning() || condition.getAsBoolean(), TIMEOUT_MS);
+        if (!node.isRunning()) {
+            throw new ProcessStoppedException();
+        }
+    }
+
+    <T> T awaitResult(Consumer<Consumer<T>> call) {
+        List<T> results = new ArrayList<>();
+        call.accept(result -> {
+            assertThat(results).as("earlier results of the same call").isEmpty();
+            results.add(result);
+        });
+        assertThat(results).as("results inside the call").isEmpty();
+        waitUntil(() -> !results.isEmpty());
+        return results.getFirst();
+    }
+
+    void awaitCompletion(Consumer<Runnable> call) {
+        this.<Boolean>awaitResult(callback -> call.accept(() -> callback.accept(true)));
+    }
+
+    void awaitDurable() {
+        awaitCompletion(store::awaitDurable);
+    }
+
+    void beginIncarnation() {
+        awaitCompletion(done -> store.beginIncarnation(CLUSTER_ID, ++incarnation, store.getDiskReport(), done));
+    }
+
+    /** Checkpoints all changes so far, and waits for the deletion of unused files. */
+    void forceCheckpoint() {
+        waitUntil(() -> !store.isBacklogged());
+        store.getOrCreateLog(createPartitionId(-1));
+        store.deleteLog(createPartitionId(-1));
+        waitUntil(() -> node.getMetrics().readGauge("storage_uncheckpointed_bytes") == 0);
+        simulation.runForMs(20);
+    }
+
+    /** Checkpoints and restarts, so that nothing is in the tail cache. */
+    void evictCache() {
+        forceCheckpoint();
+        restartAfterPowerLoss();
+    }
+
+    /** Starts an epoch and appends one-record batches up to {@code endOffset}. */
+    List<ByteBuffer> appendEpoch(int epoch, long endOffset, int valueBytes) {
+        PartitionLog log = getLog();
+        log.startEpoch(epoch);
+        List<ByteBuffer> batches = new ArrayList<>();
+        while (log.getLogEndOffset() < endOffset) {
+            batches.add(TestBatches.appendBatch(
+                    log, new TestBatches.Sequence(1, 0, (int) log.getLogEndOffset()), 1, valueBytes));
+        }
+        return batches;
+    }
+
+    /** Returns the batches from the log start to the log end, or to the first that is unreadable. */
+    List<ByteBuffer> readLog(PartitionLog log) {
+        List<ByteBuffer> batches = new ArrayList<>();
+        for (long offset = log.getLogStartOffset(); offset < log.getLogEndOffset(); ) {
+            long startOffset = offset;
+            ByteBuffer result =
+                    awaitResult(callback -> log.read(startOffset, log.getLogEndOffset(), 1 << 16, callback));
+            if (!result.hasRemaining()) {
+                break;
+            }
+            batches.addAll(TestBatches.splitBatches(result));
+            offset = BatchHeader.findEndOffset(result);
+        }
+        return batches;
+    }
+
+    /** Checks a sequence as a leader does, loading the producer if necessary. */
+    SequenceCheck checkSequence(PartitionLog log, long producerId, int epoch, int firstSequence, int recordCount) {
+        Supplier<SequenceCheck> check = () -> log.checkSequence(producerId, (short) epoch, firstSequence, recordCount);
+        SequenceCheck result = check.get();
+        return result instanceof SequenceCheck.NotLoaded
+                ? awaitResult(callback -> log.loadProducer(producerId, () -> callback.accept(check.get())))
+                : result;
+    }
+
+    /** Returns the WAL file that holds {@code address}. */
+    WalFile findWalFile(long address) {
+        try {
+            return new WalReader(disk, 0, new TailCache(disk, settings, 0))
+                    .getFiles().stream()
+                            .filter(file -> address < file.getEndAddress())
+                            .findFirst()
+                            .orElseThrow();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Flips a bit in the payload of the frame at {@code address}. */
+    void damageWalFrame(long address) {
+        WalFile file = findWalFile(address);
+        disk.flipBit(file.getPath(), file.getFilePosition(address + WalFrames.HEADER_BYTES) * 8);
+    }
+
+    List<String> listFiles(String suffix) {
+        return disk.listFiles("").stream().filter(path -> path.endsWith(suffix)).toList();
+    }
+}
