@@ -29,4 +29,14 @@ public record PartitionState(
     public boolean isEpochStarted() {
         return lastStart != null && lastStart.epoch() == epoch;
     }
+
+    /** Returns the broker's pair in the recorded ISR, whatever its incarnation, or null. */
+    public @Nullable BrokerIncarnation findIsrMember(int brokerId) {
+        for (BrokerIncarnation member : isr) {
+            if (member.brokerId() == brokerId) {
+                return member;
+            }
+        }
+        return null;
+    }
 }

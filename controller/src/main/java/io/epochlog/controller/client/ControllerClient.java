@@ -1,7 +1,10 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataUpdate;
@@ -10,48 +13,249 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerService;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A broker's link to the controllers. Confined to the state thread. */
+/**
+ * A broker's link to the controllers: registration, heartbeats, requests and metadata. Confined to the state thread.
+ *
+ * <p>A registration passes through three states: requested ({@code attempt} is set), committed ({@code registration}
+ * is set too) and visible in the image ({@code identity} replaces {@code attempt}). A refused or superseded broker
+ * throws {@link RegistrationException} from a network callback.
+ */
 public final class ControllerClient implements ControllerChannel {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
+    private static final long WARNING_INTERVAL_MS = 10_000;
+
+    private final NodeRuntime runtime;
+    private final Map<Integer, Endpoint> controllers;
+    private final BrokerProfile profile;
+    private final ControllerClientSettings settings;
+    private final BrokerDiskStatus diskStatus;
+    private final UUID processId;
+    private final ControllerLinks links;
+    private final MetadataReplica replica = new MetadataReplica(this::publishUpdate);
+    private final PendingRequests requests;
+    private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
+    private @Nullable MetadataFetcher fetcher;
+    private int sequence;
+    private @Nullable Attempt attempt;
+    private ControllerMessage.@Nullable Registered registration;
+    private @Nullable BrokerIncarnation identity;
+
+    /** The oldest heartbeat reply that the image does not reflect yet. */
+    private ControllerMessage.@Nullable HeartbeatAck pendingAck;
+
+    private long lastConfirmationMs;
+    private long lastWarningMs;
+
     public ControllerClient(
             NodeRuntime runtime,
             Map<Integer, Endpoint> controllers,
             BrokerProfile profile,
             ControllerClientSettings settings,
-            BrokerDiskStatus diskStatus) {}
+            BrokerDiskStatus diskStatus) {
+        this.runtime = runtime;
+        this.controllers = new TreeMap<>(controllers);
+        this.profile = profile;
+        this.settings = settings;
+        this.diskStatus = diskStatus;
+        processId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
+        requests = new PendingRequests(runtime.loop());
+        links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
+        lastWarningMs = runtime.loop().getMonotonicMs();
+    }
 
-    /** Registers a new incarnation. {@link #getIdentity} is null from this call until {@code onRegistered} runs. */
-    @SuppressWarnings("DoNotCallSuggester")
+    /**
+     * Registers a new incarnation (R2), replacing a registration in progress. {@link #getIdentity} is null from this
+     * call until {@code onRegistered} runs, which is after the listeners have seen an image that holds the registration.
+     * The node must already listen on its peer endpoint.
+     */
     public void register(DiskReport report, Runnable onRegistered) {
-        throw new UnsupportedOperationException();
+        attempt = new Attempt(report, onRegistered);
+        registration = null;
+        identity = null;
+        replica.raiseMinimumIndex(report.metadataIndex());
+        if (++sequence == 1) {
+            runtime.network().listen(PeerService.CONTROL, connection -> new ProbeResponder(connection, processId));
+            runtime.loop().repeatEveryMs(settings.heartbeatIntervalMs(), this::runTick);
+            links.runTick();
+        }
+        sendRegistrationOrHeartbeat();
     }
 
     @Override
     public MetadataImage getImage() {
-        return MetadataImage.EMPTY;
+        return replica.getPublishedImage();
     }
 
     @Override
     public @Nullable BrokerIncarnation getIdentity() {
-        return null;
+        return identity;
     }
 
     @Override
-    public void addMetadataListener(Consumer<MetadataUpdate> listener) {}
+    public void addMetadataListener(Consumer<MetadataUpdate> listener) {
+        metadataListeners.add(listener);
+    }
 
     @Override
-    public void sendProposals(List<PartitionProposal> proposals) {}
+    public void sendProposals(List<PartitionProposal> proposals) {
+        if (identity != null && !proposals.isEmpty()) {
+            links.sendToActive(new BrokerMessage.Propose(identity.incarnation(), proposals));
+        }
+    }
 
     @Override
-    public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {}
+    public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
+        BrokerMessage.Request message = requests.addRequest(request, timeoutMs, callback);
+        if (registration != null) {
+            links.sendToActive(message);
+        }
+    }
 
     @Override
     public long getLastConfirmationMs() {
-        return 0;
+        return lastConfirmationMs;
+    }
+
+    private void runTick() {
+        links.runTick();
+        sendRegistrationOrHeartbeat();
+        if (fetcher != null) {
+            fetcher.runTick(links.getActiveId());
+        }
+        long nowMs = runtime.loop().getMonotonicMs();
+        if (nowMs - Math.max(lastConfirmationMs, lastWarningMs) >= WARNING_INTERVAL_MS) {
+            lastWarningMs = nowMs;
+            LOG.warn(
+                    "No active controller among {} has confirmed the metadata of brokerId={} for {} ms or more",
+                    controllers,
+                    runtime.nodeId(),
+                    WARNING_INTERVAL_MS);
+        }
+    }
+
+    private void sendRegistrationOrHeartbeat() {
+        if (registration != null) {
+            links.sendToActive(new BrokerMessage.Heartbeat(
+                    registration.clusterId(),
+                    registration.incarnation(),
+                    runtime.loop().getMonotonicMs(),
+                    replica.getReceivedIndex(),
+                    diskStatus.getDurableWalPosition(),
+                    diskStatus.getWalStallMs()));
+        } else if (attempt != null) {
+            links.sendToActive(new BrokerMessage.Register(
+                    processId, sequence, links.getStatedIncarnation(), profile, attempt.report()));
+        }
+    }
+
+    private void resumeSession() {
+        sendRegistrationOrHeartbeat();
+        if (registration != null) {
+            requests.listUnanswered().forEach(links::sendToActive);
+        }
+    }
+
+    private void handleRegistered(ControllerMessage.Registered registered) {
+        if (registered.sequence() != sequence || registration != null) {
+            return;
+        }
+        registration = registered;
+        if (fetcher == null) {
+            replica.raiseMinimumIndex(registered.imageIndex());
+            fetcher = new MetadataFetcher(runtime, controllers, settings, replica, registered.clusterId());
+            fetcher.runTick(links.getActiveId());
+        }
+        fetcher.raiseTargetIndex(registered.imageIndex());
+        resumeSession();
+        checkRegistrationInImage();
+        completeRegistration();
+    }
+
+    private void handleAck(ControllerMessage.HeartbeatAck ack) {
+        if (fetcher != null) {
+            fetcher.raiseTargetIndex(ack.imageIndex());
+        }
+        if (pendingAck == null || ack.imageIndex() <= pendingAck.imageIndex()) {
+            pendingAck = ack;
+        }
+        confirmImage();
+    }
+
+    private void confirmImage() {
+        if (pendingAck != null && pendingAck.imageIndex() <= getImage().getIndex()) {
+            lastConfirmationMs = Math.max(lastConfirmationMs, pendingAck.sentMs());
+            pendingAck = null;
+        }
+    }
+
+    private void publishUpdate(MetadataUpdate update) {
+        checkRegistrationInImage();
+        confirmImage();
+        List.copyOf(metadataListeners).forEach(listener -> listener.accept(update));
+        completeRegistration();
+        requests.handleImage(update.image().getIndex());
+    }
+
+    private void checkRegistrationInImage() {
+        if (registration == null || getImage().getIndex() < registration.imageIndex()) {
+            return;
+        }
+        BrokerIncarnation expected = new BrokerIncarnation(runtime.nodeId(), registration.incarnation());
+        BrokerState broker = getImage().findBroker(runtime.nodeId());
+        if (broker == null || !broker.identity().equals(expected)) {
+            throw new RegistrationException(ControllerMessage.Refused.describeReplacement(expected, broker));
+        }
+    }
+
+    /** R2: the broker acts only after it has applied metadata through its registration. */
+    private void completeRegistration() {
+        if (attempt != null && registration != null && getImage().getIndex() >= registration.imageIndex()) {
+            Runnable onRegistered = attempt.onRegistered();
+            attempt = null;
+            identity = new BrokerIncarnation(runtime.nodeId(), registration.incarnation());
+            LOG.info("Registered as {} in clusterId={}", identity, registration.clusterId());
+            onRegistered.run();
+        }
+    }
+
+    private record Attempt(DiskReport report, Runnable onRegistered) {}
+
+    private final class LinkListener implements ControllerLinks.Listener {
+        @Override
+        public void handleActiveStatus(boolean newSession) {
+            if (newSession || registration == null) {
+                resumeSession();
+            }
+        }
+
+        @Override
+        public void handleMessage(ControllerMessage message) {
+            switch (message) {
+                case ControllerMessage.Registered registered -> handleRegistered(registered);
+                case ControllerMessage.HeartbeatAck ack -> handleAck(ack);
+                case ControllerMessage.Deltas deltas -> replica.applyDeltas(deltas.deltas());
+                case ControllerMessage.Reply reply ->
+                    requests.handleReply(reply, getImage().getIndex());
+                case ControllerMessage.Refused refused -> {
+                    if (refused.incarnation() == (registration == null ? 0 : registration.incarnation())) {
+                        throw new RegistrationException(refused.reason());
+                    }
+                }
+                default -> throw new MalformedDataException("unexpected message on the CONTROL service");
+            }
+        }
     }
 }

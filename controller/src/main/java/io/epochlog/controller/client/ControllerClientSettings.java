@@ -1,20 +1,12 @@
 package io.epochlog.controller.client;
 
 /**
- * Intervals and sizes of a {@link ControllerClient}.
+ * Intervals of a {@link ControllerClient}.
  *
- * @param heartbeatIntervalMs the time between heartbeats to the active controller
- * @param silenceTimeoutMs how long a controller or a metadata source may be silent before the broker tries others
- * @param reconnectBackoffMs the time between attempts to find the active controller
- * @param snapshotChunkBytes the size of the messages in which this broker sends a snapshot to another broker
- * @param retainedDeltaBytes how much recent metadata this broker keeps for other brokers that fell behind
+ * @param heartbeatIntervalMs the time between heartbeats, and between attempts to connect
+ * @param controllerTimeoutMs how long a connection to a controller may be silent before it is replaced
+ * @param sourceTimeoutMs how long the image may lag without progress before another metadata source is tried
  */
-public record ControllerClientSettings(
-        long heartbeatIntervalMs,
-        long silenceTimeoutMs,
-        long reconnectBackoffMs,
-        int snapshotChunkBytes,
-        int retainedDeltaBytes) {
-    public static final ControllerClientSettings DEFAULTS =
-            new ControllerClientSettings(100, 400, 50, 512 * 1024, 4 << 20);
+public record ControllerClientSettings(long heartbeatIntervalMs, long controllerTimeoutMs, long sourceTimeoutMs) {
+    public static final ControllerClientSettings DEFAULTS = new ControllerClientSettings(100, 1_000, 300);
 }

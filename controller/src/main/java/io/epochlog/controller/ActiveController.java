@@ -1,0 +1,207 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.raft.MetadataLog;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.Endpoint;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/**
+ * Everything that exists only during one activation, and the dispatch of requests. Confined to the state thread. The
+ * controller announces itself to brokers once its first log entry has committed; that entry's index orders activations.
+ */
+final class ActiveController {
+    private static final int PRODUCER_ID_BLOCK_SIZE = 1_000;
+    private static final int MAX_LINEAGE_ENTRIES = 4_096;
+    private static final int MAX_DESCRIBED_RECOVERIES = 1_000;
+
+    private final NodeRuntime runtime;
+    private final Map<Integer, Endpoint> voters;
+    private final ControllerSettings settings;
+    private final Supplier<ControllerState> committedState;
+    private final WriteQueue queue;
+    private final FailureDetector detector;
+    private final BrokerMembership membership;
+    private final RecoveryElections recoveries;
+    private final Reassignments reassignments;
+    private final ProposalHandler proposals;
+    private final TopicOperations topics;
+    private final LeaderBalancer balancer;
+    private final Runnable maintenanceTrigger;
+    private final Runnable balanceTrigger;
+    private long nextMaintenanceMs;
+    private long nextBalanceMs;
+
+    ActiveController(
+            NodeRuntime runtime,
+            Map<Integer, Endpoint> voters,
+            ControllerSettings settings,
+            MetadataLog log,
+            Supplier<ControllerState> committedState) {
+        this.runtime = runtime;
+        this.voters = voters;
+        this.settings = settings;
+        this.committedState = committedState;
+        queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
+        detector = new FailureDetector(
+                runtime,
+                settings.failureDetection(),
+                committedState,
+                queue.createTrigger(batch -> getMembership().updateLiveness(batch)));
+        LeaderElections elections = new LeaderElections(runtime.metrics(), detector::isSuspect);
+        membership = new BrokerMembership(runtime.metrics(), detector, elections);
+        recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
+        reassignments = new Reassignments(runtime.metrics(), elections);
+        proposals = new ProposalHandler(runtime.metrics(), elections, recoveries, reassignments, detector);
+        topics = new TopicOperations(this::createPlacer, elections);
+        balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
+        maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
+        balanceTrigger = queue.createTrigger(balancer::runRound);
+    }
+
+    /** Writes the first entry, which names the cluster if it is new, and runs {@code onCommitted}. */
+    void writeFirstEntry(Runnable onCommitted) {
+        queue.addOperation(batch -> {
+            if (batch.getImage().getClusterId() == null) {
+                batch.changeImage(new MetadataRecord.SetClusterId(
+                        new UUID(runtime.random().nextLong(), runtime.random().nextLong())));
+            }
+            batch.addRecord(
+                    new ControllerRecord.SetNextProducerId(batch.getState().getNextProducerId()));
+            batch.addCommitCallback(onCommitted);
+        });
+    }
+
+    NodeRuntime getRuntime() {
+        return runtime;
+    }
+
+    ControllerSettings getSettings() {
+        return settings;
+    }
+
+    ControllerState getCommittedState() {
+        return committedState.get();
+    }
+
+    WriteQueue getQueue() {
+        return queue;
+    }
+
+    FailureDetector getDetector() {
+        return detector;
+    }
+
+    BrokerMembership getMembership() {
+        return membership;
+    }
+
+    ProposalHandler getProposalHandler() {
+        return proposals;
+    }
+
+    boolean isVoter(int nodeId) {
+        return voters.containsKey(nodeId);
+    }
+
+    void runTick() {
+        detector.runTick();
+        long nowMs = detector.getObservedMs();
+        if (nowMs >= nextMaintenanceMs) {
+            nextMaintenanceMs = nowMs + settings.walPositionIntervalMs();
+            maintenanceTrigger.run();
+            recoveries.pruneReports(committedState.get());
+        }
+        if (nowMs >= nextBalanceMs) {
+            nextBalanceMs = nowMs + settings.leaderBalance().intervalMs();
+            balanceTrigger.run();
+        }
+    }
+
+    void close() {
+        queue.close();
+        detector.close();
+    }
+
+    /** Adds the request's records to {@code batch}, and returns the reply to send once they have committed. */
+    ControllerReply executeRequest(WriteBatch batch, ControllerRequest request) {
+        return batch.runAtomically(() -> dispatchRequest(batch, request));
+    }
+
+    private ControllerReply dispatchRequest(WriteBatch batch, ControllerRequest request) {
+        ControllerReply reply = new ControllerReply.Success();
+        switch (request) {
+            case ControllerRequest.RefreshMetadata _ -> {}
+            case ControllerRequest.CreateTopic create -> reply = topics.createTopic(batch, create);
+            case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(batch, delete.topicId());
+            case ControllerRequest.AddPartitions add -> topics.addPartitions(batch, add);
+            case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(batch, alter);
+            case ControllerRequest.AllocateProducerIds _ -> reply = allocateProducerIds(batch);
+            case ControllerRequest.GetLineage get -> reply = getLineage(batch, get);
+            case ControllerRequest.DeclareLost declare -> membership.declareLost(batch, declare.broker());
+            case ControllerRequest.ForceElection force -> recoveries.forceElection(batch, force);
+            case ControllerRequest.ElectPreferredLeader elect ->
+                balancer.electPreferredLeader(batch, elect.partitionId());
+            case ControllerRequest.Reassign move ->
+                reassignments.reassignPartition(batch, move.partitionId(), move.targetReplicas());
+            case ControllerRequest.CancelReassignment cancel ->
+                reassignments.cancelReassignment(batch, cancel.partitionId());
+            case ControllerRequest.SetDraining drain ->
+                membership.setDraining(batch, drain.brokerId(), drain.draining());
+            case ControllerRequest.Decommission decommission -> decommissionBroker(batch, decommission.brokerId());
+            case ControllerRequest.DescribeControllers _ -> reply = describeControllers(batch);
+        }
+        return reply;
+    }
+
+    private static ControllerReply allocateProducerIds(WriteBatch batch) {
+        long firstProducerId = batch.getState().getNextProducerId();
+        batch.addRecord(new ControllerRecord.SetNextProducerId(firstProducerId + PRODUCER_ID_BLOCK_SIZE));
+        return new ControllerReply.ProducerIdBlock(firstProducerId, PRODUCER_ID_BLOCK_SIZE);
+    }
+
+    private static ControllerReply getLineage(WriteBatch batch, ControllerRequest.GetLineage request) {
+        RequestException.requirePartition(batch.getImage(), request.partitionId());
+        return new ControllerReply.Lineage(
+                batch.getState().getLineage(request.partitionId()).listAncestry(request.epoch(), MAX_LINEAGE_ENTRIES));
+    }
+
+    private void decommissionBroker(WriteBatch batch, int brokerId) {
+        RequestException.requireBroker(batch.getImage(), brokerId);
+        membership.setDecommissioning(batch, brokerId, true);
+        ReplicaPlacer placer = createPlacer(batch.getState());
+        for (PartitionId partitionId :
+                batch.getState().getPartitionIndex().getLoad(brokerId).partitions()) {
+            reassignments.reassignPartition(
+                    batch,
+                    partitionId,
+                    placer.replaceReplicas(Reassignments.getFinalReplicas(batch.getPartition(partitionId))));
+        }
+        membership.setDraining(batch, brokerId, true);
+    }
+
+    private ControllerReply describeControllers(WriteBatch batch) {
+        Set<PartitionId> leaderless = batch.getState().getPartitionIndex().leaderless();
+        return new ControllerReply.ControllerStatus(
+                runtime.nodeId(),
+                voters,
+                batch.getImage().getIndex(),
+                leaderless.size(),
+                leaderless.stream()
+                        .limit(MAX_DESCRIBED_RECOVERIES)
+                        .map(partitionId -> recoveries.describeElection(batch, partitionId))
+                        .toList());
+    }
+
+    private ReplicaPlacer createPlacer(ControllerState state) {
+        return new ReplicaPlacer(state, settings.peerLimit(), runtime.random());
+    }
+}

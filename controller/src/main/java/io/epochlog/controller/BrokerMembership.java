@@ -1,0 +1,174 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.state.BrokerEvidence;
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.runtime.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operations that change the state of brokers, each with the elections that follow. Confined to the state thread. */
+final class BrokerMembership {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerMembership.class);
+
+    private final FailureDetector detector;
+    private final LeaderElections elections;
+    private final Metrics.Counter failureCounter;
+    private final Metrics.Counter revivalCounter;
+    private final Metrics.Counter diskLossCounter;
+
+    BrokerMembership(Metrics metrics, FailureDetector detector, LeaderElections elections) {
+        this.detector = detector;
+        this.elections = elections;
+        failureCounter = metrics.createCounter("controller_broker_failures_total", "Brokers declared failed.");
+        revivalCounter = metrics.createCounter(
+                "controller_broker_revivals_total", "Failed brokers that returned in the same incarnation.");
+        diskLossCounter = metrics.createCounter(
+                "controller_disk_losses_total", "Registrations with an empty, damaged or old disk.");
+    }
+
+    /** R2: a new incarnation, which is in no ISR and leads nothing that the old one led. */
+    void registerBroker(WriteBatch batch, int brokerId, BrokerMessage.Register message) {
+        ControllerState state = batch.getState();
+        DiskReport report = message.report();
+        BrokerState previous = batch.getImage().findBroker(brokerId);
+        BrokerEvidence evidence = state.findEvidence(brokerId);
+        if (previous != null) {
+            recordWalPosition(batch, previous);
+        }
+        WalPosition knownPosition = state.getWalPosition(brokerId);
+        BrokerIncarnation identity = new BrokerIncarnation(brokerId, state.getLastIncarnation(brokerId) + 1);
+        BrokerEvidence.Losses losses = Credibility.assessLosses(state, identity, knownPosition, report);
+        boolean decommissioning = evidence != null && evidence.decommissioning();
+        boolean sameProcess =
+                evidence != null && evidence.registration().processId().equals(message.processId());
+        boolean draining = decommissioning || (sameProcess && previous != null && previous.draining());
+
+        batch.addRecord(new ControllerRecord.PutEvidence(
+                brokerId,
+                new BrokerEvidence(
+                        new BrokerEvidence.Registration(
+                                identity.incarnation(), message.processId(), message.sequence(), report.directoryId()),
+                        losses,
+                        false,
+                        decommissioning)));
+        batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition()));
+        batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, message.profile(), true, draining)));
+        elections.reconcileBroker(batch, brokerId);
+
+        boolean diskLost = evidence != null && losses.diskIncarnation() == identity.incarnation();
+        batch.addCommitCallback(() -> {
+            LOG.info(
+                    "Registered broker {} with {} and damagedPartitionCount={}",
+                    identity,
+                    message.profile(),
+                    report.damagedPartitions().size());
+            if (diskLost) {
+                diskLossCounter.increment();
+                LOG.warn(
+                        "The disk of broker {} is empty, damaged or old: directoryId={} at {}, expected {} or later",
+                        identity,
+                        report.directoryId(),
+                        report.walPosition(),
+                        knownPosition);
+            }
+        });
+    }
+
+    /** Applies the failure detector's verdicts: all of them first, so that no election picks a broker that failed too. */
+    void updateLiveness(WriteBatch batch) {
+        List<Integer> changedIds = new ArrayList<>();
+        for (BrokerState broker : batch.getImage().getBrokers()) {
+            String reason = detector.findChange(broker);
+            if (reason == null) {
+                continue;
+            }
+            int brokerId = broker.identity().brokerId();
+            changedIds.add(brokerId);
+            recordWalPosition(batch, broker);
+            batch.changeImage(new MetadataRecord.PutBroker(
+                    new BrokerState(broker.identity(), broker.profile(), !broker.live(), broker.draining())));
+            BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
+            if (evidence.declaredLost()) {
+                batch.addRecord(new ControllerRecord.PutEvidence(brokerId, evidence.withDeclaredLost(false)));
+            }
+            batch.addCommitCallback(() -> {
+                (broker.live() ? failureCounter : revivalCounter).increment();
+                LOG.info("Broker {} {}: {}", broker.identity(), broker.live() ? "has failed" : "is live again", reason);
+            });
+        }
+        changedIds.forEach(brokerId -> elections.reconcileBroker(batch, brokerId));
+    }
+
+    /** Records WAL positions (R8), retries draining, and removes decommissioned brokers that have stopped. */
+    void runMaintenance(WriteBatch batch) {
+        for (BrokerState broker : batch.getImage().getBrokers()) {
+            int brokerId = broker.identity().brokerId();
+            BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
+            recordWalPosition(batch, broker);
+            if (broker.live() && broker.draining()) {
+                elections.reconcileBroker(batch, brokerId);
+            }
+            if (evidence.decommissioning()
+                    && !broker.live()
+                    && batch.getState()
+                            .getPartitionIndex()
+                            .getLoad(brokerId)
+                            .partitions()
+                            .isEmpty()) {
+                batch.changeImage(new MetadataRecord.RemoveBroker(brokerId));
+                batch.addRecord(new ControllerRecord.PutEvidence(brokerId, evidence.withDecommissioning(false)));
+            }
+        }
+    }
+
+    /** R8: the incarnation counts as having reported an empty disk, until it or a successor is live. */
+    void declareLost(WriteBatch batch, BrokerIncarnation identity) {
+        BrokerState broker = RequestException.requireBroker(batch.getImage(), identity.brokerId());
+        if (!broker.identity().equals(identity)) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "the latest incarnation is " + broker.identity() + ", not " + identity);
+        }
+        if (broker.live()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST, "broker " + identity + " is live and cannot be declared lost");
+        }
+        batch.addRecord(new ControllerRecord.PutEvidence(
+                identity.brokerId(),
+                batch.getState().getEvidence(identity.brokerId()).withDeclaredLost(true)));
+        batch.addCommitCallback(() -> LOG.warn("Broker {} was declared lost", identity));
+    }
+
+    /** Ending the draining of a broker also ends its decommissioning; reassignments in progress continue. */
+    void setDraining(WriteBatch batch, int brokerId, boolean draining) {
+        BrokerState broker = RequestException.requireBroker(batch.getImage(), brokerId);
+        if (!draining) {
+            setDecommissioning(batch, brokerId, false);
+        }
+        batch.changeImage(new MetadataRecord.PutBroker(
+                new BrokerState(broker.identity(), broker.profile(), broker.live(), draining)));
+        elections.reconcileBroker(batch, brokerId);
+    }
+
+    void setDecommissioning(WriteBatch batch, int brokerId, boolean decommissioning) {
+        batch.addRecord(new ControllerRecord.PutEvidence(
+                brokerId, batch.getState().getEvidence(brokerId).withDecommissioning(decommissioning)));
+    }
+
+    private void recordWalPosition(WriteBatch batch, BrokerState broker) {
+        WalPosition position = detector.findWalPosition(broker);
+        if (position != null) {
+            Credibility.recordWalPosition(batch, broker.identity().brokerId(), position);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.PeerConnection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One broker connection during one activation. Confined to the state thread. */
+final class BrokerSession {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerSession.class);
+
+    /** Bounds what is queued for a broker that has stopped reading. */
+    private static final int MAX_PUSH_BYTES_PER_HEARTBEAT = 4 << 20;
+
+    private final ActiveController controller;
+    private final DeltaLog deltaLog;
+    private final PeerConnection connection;
+    private final long activationIndex;
+    private final int brokerId;
+    private final RegistrationHandler registrationHandler;
+
+    /** The latest proposal of each kind for each partition, so that resends cannot grow the queue. */
+    private final Map<ProposalKey, PartitionProposal> queuedProposals = new LinkedHashMap<>();
+
+    /** Set by the first valid heartbeat. */
+    private @Nullable BrokerIncarnation identity;
+
+    private long pushedIndex;
+    private long pushedBytes;
+    private boolean incompatibilityLogged;
+
+    BrokerSession(ActiveController controller, DeltaLog deltaLog, PeerConnection connection, long activationIndex) {
+        this.controller = controller;
+        this.deltaLog = deltaLog;
+        this.connection = connection;
+        this.activationIndex = activationIndex;
+        brokerId = connection.getRemoteNodeId();
+        registrationHandler = new RegistrationHandler(controller, this, brokerId);
+    }
+
+    void handleMessage(BrokerMessage message) {
+        switch (message) {
+            case BrokerMessage.Ping _ -> sendStatus();
+            case BrokerMessage.Register register -> registrationHandler.handleRegister(register);
+            case BrokerMessage.Heartbeat heartbeat -> handleHeartbeat(heartbeat);
+            case BrokerMessage.Propose propose -> queueProposals(propose);
+            case BrokerMessage.Request request -> queueRequest(request);
+            default -> throw new MalformedDataException("unexpected message on the CONTROL service");
+        }
+    }
+
+    void handleClose() {
+        if (identity != null) {
+            controller.getDetector().handleDisconnect(identity);
+        }
+    }
+
+    void sendStatus() {
+        sendMessage(new ControllerMessage.Status(
+                activationIndex, controller.getCommittedState().getLastIncarnation(brokerId)));
+    }
+
+    void sendMessage(ControllerMessage message) {
+        connection.send(ControllerMessage.CODEC.encode(message));
+    }
+
+    /** Sends the deltas that the broker may lack. If they are too many, its metadata source supplies them. */
+    void pushDeltas() {
+        if (identity == null || pushedIndex == 0 || pushedBytes >= MAX_PUSH_BYTES_PER_HEARTBEAT) {
+            return;
+        }
+        List<ControllerMessage.Delta> deltas = deltaLog.listDeltasAfter(pushedIndex);
+        if (!deltas.isEmpty()) {
+            pushedIndex = deltas.getLast().index();
+            deltas.forEach(delta -> pushedBytes += delta.records().remaining());
+            sendMessage(new ControllerMessage.Deltas(deltas));
+        }
+    }
+
+    /** Refuses a broker of another cluster, and does not serve one that has seen newer metadata (R13). */
+    boolean checkCompatibility(@Nullable UUID clusterId, long metadataIndex, long incarnation) {
+        MetadataImage image = controller.getCommittedState().getImage();
+        String problem;
+        if (clusterId != null && !clusterId.equals(image.getClusterId())) {
+            problem = "the data directory of brokerId=" + brokerId + " belongs to clusterId=" + clusterId
+                    + ", but the controllers serve clusterId=" + image.getClusterId();
+            sendMessage(new ControllerMessage.Refused(incarnation, problem));
+        } else if (metadataIndex > image.getIndex()
+                || incarnation > controller.getCommittedState().getLastIncarnation(brokerId)) {
+            problem = "brokerId=" + brokerId + " has seen metadataIndex=" + metadataIndex
+                    + ", but this controller is at index=" + image.getIndex()
+                    + ": it was deposed, or all controllers have old disks";
+            sendMessage(ControllerMessage.Status.STANDBY);
+        } else {
+            return true;
+        }
+        if (!incompatibilityLogged) {
+            incompatibilityLogged = true;
+            LOG.warn("Not serving a broker: {}", problem);
+        }
+        return false;
+    }
+
+    private void handleHeartbeat(BrokerMessage.Heartbeat heartbeat) {
+        if (!checkCompatibility(heartbeat.clusterId(), heartbeat.imageIndex(), heartbeat.incarnation())) {
+            return;
+        }
+        MetadataImage image = controller.getCommittedState().getImage();
+        BrokerIncarnation sender = new BrokerIncarnation(brokerId, heartbeat.incarnation());
+        BrokerState broker = image.findBroker(brokerId);
+        if (broker == null || !broker.identity().equals(sender)) {
+            sendMessage(new ControllerMessage.Refused(
+                    sender.incarnation(), ControllerMessage.Refused.describeReplacement(sender, broker)));
+            return;
+        }
+        boolean firstHeartbeat = !sender.equals(identity);
+        identity = sender;
+        pushedIndex = Math.max(pushedIndex, heartbeat.imageIndex());
+        pushedBytes = 0;
+        controller.getDetector().recordHeartbeat(broker, heartbeat.walPosition(), heartbeat.walStallMs());
+        if (firstHeartbeat) {
+            queuedProposals.clear();
+            pushDeltas();
+        }
+        sendMessage(new ControllerMessage.HeartbeatAck(heartbeat.sentMs(), image.getIndex()));
+    }
+
+    private void queueProposals(BrokerMessage.Propose message) {
+        BrokerIncarnation sender = identity;
+        if (sender == null || sender.incarnation() != message.incarnation()) {
+            return;
+        }
+        if (queuedProposals.isEmpty()) {
+            controller.getQueue().addOperation(this::decideProposals);
+        }
+        message.proposals()
+                .forEach(proposal -> queuedProposals.put(
+                        new ProposalKey(
+                                proposal.partitionId(), proposal.getClass().getName()),
+                        proposal));
+    }
+
+    private void decideProposals(WriteBatch batch) {
+        BrokerIncarnation sender = Objects.requireNonNull(identity);
+        batch.countInputs(queuedProposals.size());
+        queuedProposals
+                .values()
+                .forEach(proposal -> controller.getProposalHandler().handleProposal(batch, sender, proposal));
+        queuedProposals.clear();
+    }
+
+    private void queueRequest(BrokerMessage.Request message) {
+        if (identity == null) {
+            return;
+        }
+        controller.getQueue().addOperation(batch -> {
+            batch.countInputs(1);
+            ControllerReply reply = controller.executeRequest(batch, message.request());
+            batch.addCommitCallback(() -> {
+                pushDeltas();
+                sendMessage(new ControllerMessage.Reply(
+                        message.requestId(),
+                        controller.getCommittedState().getImage().getIndex(),
+                        reply));
+            });
+        });
+    }
+
+    private record ProposalKey(PartitionId partitionId, String kind) {}
+}

@@ -1,0 +1,128 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The CONTROL connections of brokers, which stay open while the controller is a standby. Confined to the state thread. */
+final class ControlService {
+    private static final int IDLE_SESSION_TIMEOUTS = 10;
+
+    private final ControllerSettings settings;
+    private final DeltaLog deltaLog;
+    private final Set<Link> links = new LinkedHashSet<>();
+    private @Nullable Function<PeerConnection, BrokerSession> sessionFactory;
+
+    ControlService(ControllerSettings settings, DeltaLog deltaLog) {
+        this.settings = settings;
+        this.deltaLog = deltaLog;
+    }
+
+    PeerListener acceptConnection(PeerConnection connection) {
+        Link link = new Link(connection);
+        link.session = sessionFactory == null ? null : sessionFactory.apply(connection);
+        links.add(link);
+        return link;
+    }
+
+    void announceActivation(ActiveController controller, long activationIndex) {
+        sessionFactory = connection -> new BrokerSession(controller, deltaLog, connection, activationIndex);
+        for (Link link : links) {
+            link.session = sessionFactory.apply(link.connection);
+            link.session.sendStatus();
+        }
+    }
+
+    void announceDeactivation() {
+        sessionFactory = null;
+        for (Link link : links) {
+            link.session = null;
+            link.sendStandbyStatus();
+        }
+    }
+
+    /** Sends a new delta to the brokers that it affects, and in a small cluster then to all others. */
+    void pushChanges(List<MetadataRecord> records) {
+        if (sessionFactory == null) {
+            return;
+        }
+        Set<Integer> affectedIds = new HashSet<>();
+        for (MetadataRecord record : records) {
+            if (record instanceof MetadataRecord.PutPartition put) {
+                affectedIds.addAll(put.state().replicas());
+            } else if (record instanceof MetadataRecord.PutBroker put) {
+                affectedIds.add(put.broker().identity().brokerId());
+            }
+        }
+        pushDeltas(affectedIds::contains);
+        if (links.size() <= settings.distribution().directPushLimit()) {
+            pushDeltas(_ -> true);
+        }
+    }
+
+    private void pushDeltas(IntPredicate isRecipient) {
+        for (Link link : links) {
+            if (link.session != null && isRecipient.test(link.connection.getRemoteNodeId())) {
+                link.session.pushDeltas();
+            }
+        }
+    }
+
+    /** Closes connections whose broker lost power or gave them up. */
+    void runTick() {
+        ControllerSettings.FailureDetection detection = settings.failureDetection();
+        long maxIdleTicks = IDLE_SESSION_TIMEOUTS * detection.sessionTimeoutMs() / detection.tickIntervalMs();
+        for (Iterator<Link> iterator = links.iterator(); iterator.hasNext(); ) {
+            Link link = iterator.next();
+            if (++link.idleTicks > maxIdleTicks) {
+                link.connection.close();
+                iterator.remove();
+            }
+        }
+    }
+
+    private final class Link implements PeerListener {
+        private final PeerConnection connection;
+        private @Nullable BrokerSession session;
+        private long idleTicks;
+
+        Link(PeerConnection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void handleMessage(ByteBuffer bytes) {
+            BrokerMessage message = BrokerMessage.CODEC.decode(bytes);
+            idleTicks = 0;
+            if (session != null) {
+                session.handleMessage(message);
+            } else if (message instanceof BrokerMessage.Ping) {
+                sendStandbyStatus();
+            }
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            links.remove(this);
+            if (session != null) {
+                session.handleClose();
+            }
+        }
+
+        void sendStandbyStatus() {
+            connection.send(ControllerMessage.CODEC.encode(ControllerMessage.Status.STANDBY));
+        }
+    }
+}

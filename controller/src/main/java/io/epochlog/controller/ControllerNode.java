@@ -1,0 +1,170 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.LogEntry;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.raft.MetadataLog;
+import io.epochlog.raft.RaftMetadataLog;
+import io.epochlog.raft.RaftSettings;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerService;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One controller: it replays the metadata log, serves metadata to brokers, and runs an {@link ActiveController} while
+ * it leads the log. Confined to the state thread.
+ */
+public final class ControllerNode {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+
+    private final NodeRuntime runtime;
+    private final Map<Integer, Endpoint> voters;
+    private final ControllerSettings settings;
+    private final DeltaLog deltaLog;
+    private final ControlService controlService;
+    private final MetadataService metadataService;
+    private final MetadataLog log;
+    private ControllerState state = new ControllerState();
+    private long appliedIndex;
+    private @Nullable ActiveController activeController;
+
+    private ControllerNode(
+            NodeRuntime runtime,
+            Map<Integer, Endpoint> voters,
+            ControllerSettings settings,
+            Function<MetadataLog.Listener, MetadataLog> logFactory) {
+        this.runtime = runtime;
+        this.voters = new TreeMap<>(voters);
+        this.settings = settings;
+        deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
+        controlService = new ControlService(settings, deltaLog);
+        metadataService = new MetadataService(
+                runtime.metrics(),
+                this::getImage,
+                this::isCaughtUp,
+                deltaLog,
+                settings.distribution().snapshotChunkRecords());
+        log = logFactory.apply(new LogListener());
+    }
+
+    /** Starts a controller. Call on the state thread. */
+    public static ControllerNode start(
+            NodeRuntime runtime,
+            Map<Integer, Endpoint> voters,
+            ControllerSettings settings,
+            RaftSettings raftSettings) {
+        ControllerNode node = new ControllerNode(
+                runtime, voters, settings, listener -> RaftMetadataLog.start(runtime, voters, raftSettings, listener));
+        runtime.network().listen(PeerService.CONTROL, node.controlService::acceptConnection);
+        runtime.network().listen(PeerService.METADATA, node.metadataService::acceptConnection);
+        runtime.loop().repeatEveryMs(settings.failureDetection().tickIntervalMs(), node::runTick);
+        node.registerGauges(runtime.metrics());
+        return node;
+    }
+
+    /** Returns the committed image. Its index is that of the last log entry that changed it. */
+    public MetadataImage getImage() {
+        return state.getImage();
+    }
+
+    public boolean isActive() {
+        return activeController != null;
+    }
+
+    /** Returns whether this controller has caught up since it started (R13). */
+    public boolean isCaughtUp() {
+        return log.isCaughtUp();
+    }
+
+    private void registerGauges(Metrics metrics) {
+        metrics.registerGauge("controller_active", "1 on the active controller.", () -> isActive() ? 1 : 0);
+        metrics.registerGauge(
+                "controller_metadata_index",
+                "The index of the committed image.",
+                () -> getImage().getIndex());
+        metrics.registerGauge(
+                "controller_live_brokers",
+                "Live brokers.",
+                () -> getImage().getBrokers().stream().filter(BrokerState::live).count());
+        metrics.registerGauge(
+                "controller_offline_partitions",
+                "Partitions without a leader.",
+                () -> state.getPartitionIndex().leaderless().size());
+    }
+
+    private void runTick() {
+        controlService.runTick();
+        if (activeController != null) {
+            activeController.runTick();
+        }
+    }
+
+    private final class LogListener implements MetadataLog.Listener {
+        @Override
+        public void applyEntry(long index, ByteBuffer bytes) {
+            LogEntry entry = LogEntry.decodeEntry(bytes);
+            long previousImageIndex = getImage().getIndex();
+            appliedIndex = index;
+            entry.records().forEach(record -> state.replayRecord(index, record));
+            List<MetadataRecord> changes = entry.listImageRecords();
+            if (!changes.isEmpty()) {
+                deltaLog.appendDelta(previousImageIndex, index, changes);
+                controlService.pushChanges(changes);
+                metadataService.answerWaitingFetches();
+            }
+            if (activeController != null) {
+                activeController.getQueue().handleCommit(entry);
+            }
+        }
+
+        @Override
+        public Supplier<ByteBuffer> captureSnapshot() {
+            ControllerState copy = state.createCopy();
+            return () -> copy.createSnapshot().encodeEntry();
+        }
+
+        @Override
+        public void restoreSnapshot(long index, ByteBuffer snapshot) {
+            state = ControllerState.restoreFrom(LogEntry.decodeEntry(snapshot));
+            appliedIndex = index;
+            deltaLog.clearDeltas();
+            metadataService.answerWaitingFetches();
+        }
+
+        @Override
+        public void handleActivation() {
+            ActiveController controller = new ActiveController(runtime, voters, settings, log, () -> state);
+            activeController = controller;
+            controller.writeFirstEntry(() -> {
+                LOG.info(
+                        "Controller {} is active from index={} in clusterId={}",
+                        runtime.nodeId(),
+                        appliedIndex,
+                        getImage().getClusterId());
+                controlService.announceActivation(controller, appliedIndex);
+            });
+        }
+
+        @Override
+        public void handleDeactivation() {
+            if (activeController != null) {
+                LOG.info("Controller {} is no longer active", runtime.nodeId());
+                activeController.close();
+                activeController = null;
+                controlService.announceDeactivation();
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.epochlog.controller;
+
+/**
+ * Intervals and sizes of a {@link ControllerNode}.
+ *
+ * @param recoveryWaitMs how long a recovery election waits for the other replicas after the second credible report (R8)
+ * @param peerLimit how many other brokers each broker shares partitions with, where racks and hosts allow it
+ * @param batchRecordLimit the number of records after which a log entry takes no further operation
+ */
+public record ControllerSettings(
+        FailureDetection failureDetection,
+        LeaderBalance leaderBalance,
+        Distribution distribution,
+        long recoveryWaitMs,
+        long walPositionIntervalMs,
+        int peerLimit,
+        int batchRecordLimit) {
+    public static final ControllerSettings DEFAULTS = new ControllerSettings(
+            new FailureDetection(50, 1_000, 1_500, 1_500, 200),
+            new LeaderBalance(250, 5_000, 16),
+            new Distribution(4_096, 8 << 20, 32),
+            2_000,
+            1_000,
+            16,
+            5_000);
+
+    public ControllerSettings {
+        if (peerLimit < 4) {
+            throw new IllegalArgumentException("peerLimit=" + peerLimit + " is below 4");
+        }
+    }
+
+    public ControllerSettings withLeaderBalance(LeaderBalance value) {
+        return new ControllerSettings(
+                failureDetection,
+                value,
+                distribution,
+                recoveryWaitMs,
+                walPositionIntervalMs,
+                peerLimit,
+                batchRecordLimit);
+    }
+
+    public ControllerSettings withDistribution(Distribution value) {
+        return new ControllerSettings(
+                failureDetection,
+                leaderBalance,
+                value,
+                recoveryWaitMs,
+                walPositionIntervalMs,
+                peerLimit,
+                batchRecordLimit);
+    }
+
+    public ControllerSettings withPeerLimit(int value) {
+        return new ControllerSettings(
+                failureDetection,
+                leaderBalance,
+                distribution,
+                recoveryWaitMs,
+                walPositionIntervalMs,
+                value,
+                batchRecordLimit);
+    }
+
+    /**
+     * When a broker counts as failed.
+     *
+     * @param graceMs added to both timeouts while many brokers are suspect, and after the controller became active
+     * @param revivalMs how long a failed broker must send heartbeats to be live again
+     */
+    public record FailureDetection(
+            long tickIntervalMs, long sessionTimeoutMs, long walStallTimeoutMs, long graceMs, long revivalMs) {}
+
+    /**
+     * How leadership returns to the preferred replica.
+     *
+     * @param delayMs how long a broker must have been healthy first
+     * @param movesPerBroker the most leaderships that one broker receives per interval; 0 disables the return
+     */
+    public record LeaderBalance(long intervalMs, long delayMs, int movesPerBroker) {}
+
+    /**
+     * How metadata reaches brokers.
+     *
+     * @param retainedDeltaBytes a broker that is further behind receives a snapshot
+     * @param directPushLimit up to this many brokers, the active controller sends each delta to all of them
+     */
+    public record Distribution(int snapshotChunkRecords, int retainedDeltaBytes, int directPushLimit) {}
+}

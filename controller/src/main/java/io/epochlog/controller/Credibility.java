@@ -1,0 +1,57 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.BrokerEvidence;
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.WalPosition;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The evidence of R8: which disks still hold everything that they held as ISR members. */
+final class Credibility {
+    private Credibility() {}
+
+    /**
+     * R8: a report is credible if its broker is in the recorded ISR, and no registration after the recorded one found
+     * data of the partition missing. A dead pair keeps its incarnation through a StartEpoch, and so keeps its losses.
+     */
+    static boolean isCredible(ControllerState state, PartitionId partitionId, PartitionState partition, int brokerId) {
+        BrokerIncarnation member = partition.findIsrMember(brokerId);
+        return member != null && !state.getEvidence(brokerId).losses().hasLossAfter(partitionId, member.incarnation());
+    }
+
+    /** R8: returns whether the whole disk is empty, replaced, damaged or older than {@code knownPosition}. */
+    static boolean isDiskLost(BrokerEvidence evidence, WalPosition knownPosition, DiskReport report) {
+        return !report.directoryId().equals(evidence.registration().directoryId())
+                || report.allPartitionsDamaged()
+                || report.walPosition().compareTo(knownPosition) < 0;
+    }
+
+    /** Returns the broker's losses after it registers as {@code identity} with {@code report}. */
+    static BrokerEvidence.Losses assessLosses(
+            ControllerState state, BrokerIncarnation identity, WalPosition knownPosition, DiskReport report) {
+        BrokerEvidence evidence = state.findEvidence(identity.brokerId());
+        if (evidence == null || isDiskLost(evidence, knownPosition, report)) {
+            return new BrokerEvidence.Losses(identity.incarnation(), Map.of());
+        }
+        Map<PartitionId, Long> partitionLosses = new TreeMap<>(evidence.losses().partitionIncarnations());
+        report.damagedPartitions().forEach(partitionId -> partitionLosses.put(partitionId, identity.incarnation()));
+        partitionLosses.entrySet().removeIf(loss -> {
+            PartitionState partition = state.getImage().findPartition(loss.getKey());
+            BrokerIncarnation member = partition == null ? null : partition.findIsrMember(identity.brokerId());
+            return member == null || member.incarnation() >= loss.getValue();
+        });
+        return new BrokerEvidence.Losses(evidence.losses().diskIncarnation(), partitionLosses);
+    }
+
+    /** Raises the position below which the broker's disk counts as old. */
+    static void recordWalPosition(WriteBatch batch, int brokerId, WalPosition position) {
+        if (position.compareTo(batch.getState().getWalPosition(brokerId)) > 0) {
+            batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, position));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.epochlog.controller;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.Metrics;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses and records leaders. Confined to the state thread. Between log entries, every leader is live. */
+final class LeaderElections {
+    private final IntPredicate isSuspect;
+    private final List<Metrics.Counter> countersByKind;
+
+    /** {@code isSuspect} names live brokers that may be failing, which are elected last. */
+    LeaderElections(Metrics metrics, IntPredicate isSuspect) {
+        this.isSuspect = isSuspect;
+        countersByKind = Arrays.stream(ElectionKind.values())
+                .map(kind -> kind.createCounter(metrics))
+                .toList();
+    }
+
+    /** R7: the live ISR members, in their recorded incarnations. R3: any live replica, before the first StartEpoch. */
+    static List<BrokerIncarnation> listCleanCandidates(MetadataImage image, PartitionState partition) {
+        return partition.lastStart() == null
+                ? listLiveIncarnations(image, partition.replicas())
+                : partition.isr().stream().filter(image::isLive).toList();
+    }
+
+    static List<BrokerIncarnation> listLiveIncarnations(MetadataImage image, List<Integer> brokerIds) {
+        return brokerIds.stream()
+                .map(brokerId -> Objects.requireNonNull(image.findBroker(brokerId)))
+                .filter(BrokerState::live)
+                .map(BrokerState::identity)
+                .toList();
+    }
+
+    /** Follows a change of the broker's state. The work is proportional to its replica count. */
+    void reconcileBroker(WriteBatch batch, int brokerId) {
+        for (PartitionId partitionId :
+                batch.getState().getPartitionIndex().getLoad(brokerId).partitions()) {
+            reconcilePartition(batch, partitionId);
+        }
+    }
+
+    /** Replaces a leader that is missing, failed or draining, or else fences the partition for a recovery election. */
+    void reconcilePartition(WriteBatch batch, PartitionId partitionId) {
+        PartitionState partition = batch.getPartition(partitionId);
+        BrokerIncarnation leader = partition.leader();
+        if (leader == null || !batch.getImage().isLive(leader)) {
+            List<BrokerIncarnation> candidates = listCleanCandidates(batch.getImage(), partition);
+            if (!candidates.isEmpty()) {
+                electLeader(
+                        batch, partitionId, selectLeader(batch, partition.replicas(), candidates), ElectionKind.CLEAN);
+            } else if (leader != null) {
+                electLeader(batch, partitionId, null, ElectionKind.FENCE);
+            }
+        } else if (batch.getBroker(leader.brokerId()).draining()) {
+            moveLeadership(
+                    batch,
+                    partitionId,
+                    brokerId -> !batch.getBroker(brokerId).draining()
+                            && !isSuspect.test(brokerId)
+                            && (partition.targetReplicas().isEmpty()
+                                    || partition.targetReplicas().contains(brokerId)));
+        }
+    }
+
+    /** Elects another clean candidate that {@code isEligible} accepts, and returns whether there was one. */
+    @CanIgnoreReturnValue
+    boolean moveLeadership(WriteBatch batch, PartitionId partitionId, IntPredicate isEligible) {
+        PartitionState partition = batch.getPartition(partitionId);
+        List<BrokerIncarnation> candidates = listCleanCandidates(batch.getImage(), partition).stream()
+                .filter(candidate -> !candidate.equals(partition.leader()) && isEligible.test(candidate.brokerId()))
+                .toList();
+        if (!candidates.isEmpty()) {
+            electLeader(
+                    batch, partitionId, selectLeader(batch, partition.replicas(), candidates), ElectionKind.PLANNED);
+        }
+        return !candidates.isEmpty();
+    }
+
+    /** Selects among equally safe candidates: healthy first, then the preferred one, then the least elected so far. */
+    BrokerIncarnation selectLeader(WriteBatch batch, List<Integer> replicas, List<BrokerIncarnation> candidates) {
+        Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(isSuspect::test)
+                .thenComparing(brokerId -> batch.getBroker(brokerId).draining())
+                .thenComparing(brokerId -> !brokerId.equals(replicas.getFirst()))
+                .thenComparingInt(batch::getElectionCount)
+                .thenComparingInt(replicas::indexOf);
+        return Collections.min(candidates, Comparator.comparing(BrokerIncarnation::brokerId, order));
+    }
+
+    /**
+     * Records an election. The ISR keeps its members (R4), but credible ones move to the front: a new leader that must
+     * keep a dead pair (R3) keeps the first, so that the partition can still recover if the leader's disk is lost.
+     */
+    void electLeader(WriteBatch batch, PartitionId partitionId, @Nullable BrokerIncarnation leader, ElectionKind kind) {
+        PartitionState partition = batch.getPartition(partitionId);
+        List<BrokerIncarnation> orderedIsr = partition.isr().stream()
+                .sorted(Comparator.comparing(
+                        member -> !Credibility.isCredible(batch.getState(), partitionId, partition, member.brokerId())))
+                .toList();
+        batch.putPartition(partitionId, PartitionTransitions.changeLeader(partition, leader, orderedIsr, kind));
+        if (leader != null) {
+            batch.countElection(leader.brokerId());
+        }
+        getCounter(kind).increment();
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private Metrics.Counter getCounter(ElectionKind kind) {
+        return countersByKind.get(kind.ordinal());
+    }
+}

@@ -1,0 +1,160 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.RecordList;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the long polls of brokers with deltas or snapshot chunks, on active and standby controllers alike. Confined to
+ * the state thread. Each broker has one connection with at most one message in flight.
+ */
+final class MetadataService {
+    private final Supplier<MetadataImage> committedImage;
+    private final BooleanSupplier isCaughtUp;
+    private final DeltaLog deltaLog;
+    private final int chunkRecordCount;
+    private final Metrics.Counter snapshotCounter;
+    private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
+    private @Nullable Snapshot cachedSnapshot;
+
+    MetadataService(
+            Metrics metrics,
+            Supplier<MetadataImage> committedImage,
+            BooleanSupplier isCaughtUp,
+            DeltaLog deltaLog,
+            int chunkRecordCount) {
+        this.committedImage = committedImage;
+        this.isCaughtUp = isCaughtUp;
+        this.deltaLog = deltaLog;
+        this.chunkRecordCount = chunkRecordCount;
+        snapshotCounter =
+                metrics.createCounter("controller_metadata_snapshots_total", "Metadata snapshots sent to brokers.");
+    }
+
+    PeerListener acceptConnection(PeerConnection connection) {
+        Subscriber subscriber = new Subscriber(connection);
+        Subscriber replaced = subscribers.put(connection.getRemoteNodeId(), subscriber);
+        if (replaced != null) {
+            replaced.connection.close();
+        }
+        return subscriber;
+    }
+
+    void answerWaitingFetches() {
+        subscribers.values().forEach(Subscriber::answerFetch);
+        if (cachedSnapshot != null && !isUsable(cachedSnapshot)) {
+            cachedSnapshot = null;
+        }
+    }
+
+    /** Brokers that start together share one snapshot, for as long as the retained deltas continue it. */
+    private Snapshot getSnapshot() {
+        if (cachedSnapshot == null || !isUsable(cachedSnapshot)) {
+            cachedSnapshot = new Snapshot(committedImage.get());
+        }
+        return cachedSnapshot;
+    }
+
+    private boolean isUsable(Snapshot snapshot) {
+        return snapshot.imageIndex == committedImage.get().getIndex() || deltaLog.hasDeltaAfter(snapshot.imageIndex);
+    }
+
+    private final class Subscriber implements PeerListener {
+        private final PeerConnection connection;
+        private BrokerMessage.@Nullable FetchMetadata waitingFetch;
+        private @Nullable Snapshot snapshot;
+        private int nextChunkIndex;
+
+        Subscriber(PeerConnection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void handleMessage(ByteBuffer bytes) {
+            if (!(BrokerMessage.CODEC.decode(bytes) instanceof BrokerMessage.FetchMetadata fetch)) {
+                throw new MalformedDataException("unexpected message on the METADATA service");
+            }
+            // R13: a controller that has not caught up does not answer. Closing sends the broker to the next source.
+            if (!isCaughtUp.getAsBoolean()) {
+                connection.close();
+                handleClose(CloseReason.CLOSED);
+                return;
+            }
+            waitingFetch = fetch;
+            answerFetch();
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            subscribers.remove(connection.getRemoteNodeId(), this);
+        }
+
+        void answerFetch() {
+            MetadataImage image = committedImage.get();
+            BrokerMessage.FetchMetadata fetch = waitingFetch;
+            if (fetch == null
+                    || !fetch.clusterId().equals(image.getClusterId())
+                    || (snapshot == null && fetch.imageIndex() >= image.getIndex())) {
+                return;
+            }
+            waitingFetch = null;
+            if (snapshot == null && fetch.imageIndex() > 0 && deltaLog.hasDeltaAfter(fetch.imageIndex())) {
+                connection.send(ControllerMessage.CODEC.encode(
+                        new ControllerMessage.Deltas(deltaLog.listDeltasAfter(fetch.imageIndex()))));
+                return;
+            }
+            if (snapshot == null) {
+                snapshot = getSnapshot();
+                nextChunkIndex = 0;
+                snapshotCounter.increment();
+            }
+            connection.send(snapshot.getChunk(nextChunkIndex++));
+            if (nextChunkIndex == snapshot.chunkCount) {
+                snapshot = null;
+            }
+        }
+    }
+
+    /** An image whose chunks are encoded on first use, so that no single task encodes all of it. */
+    private final class Snapshot {
+        private final long imageIndex;
+        private final int chunkCount;
+        private final List<ByteBuffer> encodedChunks = new ArrayList<>();
+        private List<MetadataRecord> records;
+
+        Snapshot(MetadataImage image) {
+            imageIndex = image.getIndex();
+            records = image.toRecords();
+            chunkCount = Math.ceilDiv(records.size(), chunkRecordCount);
+        }
+
+        ByteBuffer getChunk(int chunkIndex) {
+            if (chunkIndex == encodedChunks.size()) {
+                int start = chunkIndex * chunkRecordCount;
+                RecordList chunk =
+                        new RecordList(records.subList(start, Math.min(records.size(), start + chunkRecordCount)));
+                encodedChunks.add(ControllerMessage.CODEC.encode(new ControllerMessage.SnapshotChunk(
+                        imageIndex, chunkIndex, chunkCount, RecordList.CODEC.encode(chunk))));
+                if (encodedChunks.size() == chunkCount) {
+                    records = List.of();
+                }
+            }
+            return encodedChunks.get(chunkIndex).duplicate();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.epochlog.controller;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.Metrics;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the proposals of replicas. Confined to the state thread. */
+final class ProposalHandler {
+    private final LeaderElections elections;
+    private final RecoveryElections recoveries;
+    private final FailureDetector detector;
+    private final Reassignments reassignments;
+    private final Metrics.Counter rejectionCounter;
+    private final Metrics.Counter isrChangeCounter;
+
+    ProposalHandler(
+            Metrics metrics,
+            LeaderElections elections,
+            RecoveryElections recoveries,
+            Reassignments reassignments,
+            FailureDetector detector) {
+        this.elections = elections;
+        this.recoveries = recoveries;
+        this.reassignments = reassignments;
+        this.detector = detector;
+        rejectionCounter = metrics.createCounter(
+                "controller_rejected_proposals_total", "StartEpoch and ISR proposals that were rejected.");
+        isrChangeCounter = metrics.createCounter("controller_isr_changes_total", "Accepted ISR changes.");
+    }
+
+    void handleProposal(WriteBatch batch, BrokerIncarnation sender, PartitionProposal proposal) {
+        PartitionId partitionId = proposal.partitionId();
+        PartitionState partition = batch.getImage().findPartition(partitionId);
+        if (partition == null) {
+            return;
+        }
+        boolean fromLeader = sender.equals(partition.leader());
+        switch (proposal) {
+            case PartitionProposal.StartEpoch start -> {
+                if (start.version() == partition.version()) {
+                    settleProposal(
+                            batch,
+                            partitionId,
+                            fromLeader && isValidStart(partition, sender, start),
+                            start.isr(),
+                            start.start());
+                }
+            }
+            case PartitionProposal.ChangeIsr change -> {
+                if (change.version() == partition.version()) {
+                    boolean valid = fromLeader && isValidIsrChange(batch.getImage(), partition, sender, change);
+                    settleProposal(batch, partitionId, valid, change.isr(), partition.lastStart());
+                    isrChangeCounter.add(valid ? 1 : 0);
+                }
+            }
+            case PartitionProposal.ReportPosition report -> recoveries.handleReport(batch, sender, report);
+            case PartitionProposal.HandOver handOver -> {
+                if (fromLeader
+                        && handOver.epoch() == partition.epoch()
+                        && elections.moveLeadership(batch, partitionId, _ -> true)) {
+                    detector.recordHandOver(sender);
+                }
+            }
+        }
+    }
+
+    /** R3: an epoch starts once, with the leader's current pair and otherwise only recorded pairs. */
+    private static boolean isValidStart(
+            PartitionState partition, BrokerIncarnation leader, PartitionProposal.StartEpoch proposal) {
+        LineageEntry start = proposal.start();
+        return !partition.isEpochStarted()
+                && start.epoch() == partition.epoch()
+                && start.parentEpoch() >= -1
+                && start.parentEpoch() < start.epoch()
+                && start.startOffset() >= 0
+                && isWellFormedIsr(proposal.isr(), leader)
+                && proposal.isr().stream()
+                        .allMatch(member ->
+                                member.equals(leader) || partition.isr().contains(member));
+    }
+
+    /** R4: a member is added only as an assigned replica in its current, live incarnation. */
+    private static boolean isValidIsrChange(
+            MetadataImage image,
+            PartitionState partition,
+            BrokerIncarnation leader,
+            PartitionProposal.ChangeIsr proposal) {
+        return partition.isEpochStarted()
+                && proposal.epoch() == partition.epoch()
+                && isWellFormedIsr(proposal.isr(), leader)
+                && proposal.isr().stream()
+                        .allMatch(member -> partition.isr().contains(member)
+                                || (image.isLive(member) && partition.replicas().contains(member.brokerId())));
+    }
+
+    /** R4: the ISR holds the leader and at least one other broker, each once. */
+    private static boolean isWellFormedIsr(List<BrokerIncarnation> isr, BrokerIncarnation leader) {
+        return isr.size() >= 2
+                && isr.contains(leader)
+                && isr.stream().mapToInt(BrokerIncarnation::brokerId).distinct().count() == isr.size();
+    }
+
+    private void settleProposal(
+            WriteBatch batch,
+            PartitionId partitionId,
+            boolean valid,
+            List<BrokerIncarnation> isr,
+            @Nullable LineageEntry lastStart) {
+        PartitionState partition = batch.getPartition(partitionId);
+        if (!valid) {
+            rejectionCounter.increment();
+            batch.putPartition(partitionId, PartitionTransitions.rejectProposal(partition));
+            return;
+        }
+        for (BrokerIncarnation member : isr) {
+            if (!partition.isr().contains(member)) {
+                // A joining member has its incarnation on disk, so a copy of the disk from before it is old (R8).
+                Credibility.recordWalPosition(batch, member.brokerId(), new WalPosition(member.incarnation(), 0));
+            }
+        }
+        batch.putPartition(partitionId, PartitionTransitions.changeIsr(partition, isr, lastStart));
+        reassignments.advanceReassignment(batch, partitionId);
+        elections.reconcilePartition(batch, partitionId);
+    }
+}

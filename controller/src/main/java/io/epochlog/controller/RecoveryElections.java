@@ -1,0 +1,176 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.PartitionProposal;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recovery elections (R8) and forced elections (R9). Confined to the state thread.
+ *
+ * <p>Reports are not replicated. Brokers repeat them while the partition is leaderless, which both supplies a new
+ * active controller and drives the wait after the second credible report. A report counts only for its epoch, and only
+ * while its incarnation is live.
+ */
+final class RecoveryElections {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
+
+    private final LeaderElections elections;
+    private final LongSupplier clockMs;
+    private final long recoveryWaitMs;
+    private final Map<PartitionId, Map<Integer, Report>> reports = new HashMap<>();
+
+    RecoveryElections(LeaderElections elections, LongSupplier clockMs, long recoveryWaitMs) {
+        this.elections = elections;
+        this.clockMs = clockMs;
+        this.recoveryWaitMs = recoveryWaitMs;
+    }
+
+    void handleReport(WriteBatch batch, BrokerIncarnation sender, PartitionProposal.ReportPosition proposal) {
+        PartitionId partitionId = proposal.partitionId();
+        PartitionState partition = batch.getPartition(partitionId);
+        if (partition.leader() != null
+                || partition.epoch() != proposal.epoch()
+                || !partition.replicas().contains(sender.brokerId())
+                || !batch.getImage().isLive(sender)) {
+            return;
+        }
+        Map<Integer, Report> reportsByBroker = reports.computeIfAbsent(partitionId, _ -> new TreeMap<>());
+        Report previous = reportsByBroker.get(sender.brokerId());
+        long receivedMs = previous != null && previous.sender().equals(sender) && previous.epoch() == proposal.epoch()
+                ? previous.receivedMs()
+                : clockMs.getAsLong();
+        reportsByBroker.put(sender.brokerId(), new Report(sender, proposal.epoch(), proposal.position(), receivedMs));
+
+        List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
+        if (isDecidable(batch.getState(), partitionId, partition, validReports)) {
+            completeElection(batch, partitionId, selectHighest(batch, partition, validReports), ElectionKind.RECOVERY);
+        }
+    }
+
+    /** R8: every replica has reported and one report is credible, or the second credible report is old enough. */
+    private boolean isDecidable(
+            ControllerState state, PartitionId partitionId, PartitionState partition, List<Report> validReports) {
+        long[] credibleTimesMs = validReports.stream()
+                .filter(report -> Credibility.isCredible(
+                        state, partitionId, partition, report.sender().brokerId()))
+                .mapToLong(Report::receivedMs)
+                .sorted()
+                .toArray();
+        return (credibleTimesMs.length >= 1
+                        && listMissingReplicas(state, partition, validReports).isEmpty())
+                || (credibleTimesMs.length >= 2 && clockMs.getAsLong() - credibleTimesMs[1] >= recoveryWaitMs);
+    }
+
+    /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
+    private BrokerIncarnation selectHighest(WriteBatch batch, PartitionState partition, List<Report> validReports) {
+        LogPosition highest =
+                Collections.max(validReports.stream().map(Report::position).toList());
+        return elections.selectLeader(
+                batch,
+                partition.replicas(),
+                validReports.stream()
+                        .filter(report -> report.position().equals(highest))
+                        .map(Report::sender)
+                        .toList());
+    }
+
+    /** R9: the only election that may lose committed records. */
+    void forceElection(WriteBatch batch, ControllerRequest.ForceElection request) {
+        PartitionId partitionId = request.partitionId();
+        PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
+        if (partition.leader() != null) {
+            throw new RequestException(
+                    ControllerError.ELECTION_NOT_NEEDED, "the partition is led by broker " + partition.leader());
+        }
+        List<BrokerIncarnation> liveReplicas =
+                LeaderElections.listLiveIncarnations(batch.getImage(), partition.replicas());
+        List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
+        BrokerIncarnation leader;
+        if (request.brokerId() != -1) {
+            leader = RequestException.requireBroker(batch.getImage(), request.brokerId())
+                    .identity();
+            if (!liveReplicas.contains(leader)) {
+                throw new RequestException(
+                        ControllerError.NO_ELIGIBLE_LEADER,
+                        "brokerId=" + request.brokerId() + " is not among the live replicas " + liveReplicas);
+            }
+        } else if (liveReplicas.isEmpty()) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER, "none of replicas=" + partition.replicas() + " is live");
+        } else if (validReports.size() < liveReplicas.size()) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER,
+                    "only " + validReports.size() + " of the live replicas " + liveReplicas
+                            + " have reported a position; retry, or name a broker");
+        } else {
+            leader = selectHighest(batch, partition, validReports);
+        }
+        batch.addCommitCallback(() -> LOG.warn(
+                "Forced the election of {} on partition={} with reports={}; committed records may be lost",
+                leader,
+                partitionId,
+                validReports));
+        completeElection(batch, partitionId, leader, ElectionKind.FORCED);
+    }
+
+    ControllerReply.RecoveryStatus describeElection(WriteBatch batch, PartitionId partitionId) {
+        PartitionState partition = batch.getPartition(partitionId);
+        List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
+        Map<Integer, LogPosition> positions = new TreeMap<>();
+        validReports.forEach(report -> positions.put(report.sender().brokerId(), report.position()));
+        return new ControllerReply.RecoveryStatus(
+                partitionId,
+                positions,
+                partition.replicas().stream()
+                        .filter(brokerId -> Credibility.isCredible(batch.getState(), partitionId, partition, brokerId))
+                        .toList(),
+                listMissingReplicas(batch.getState(), partition, validReports));
+    }
+
+    /** Frees the reports of partitions that were deleted or had a clean election. */
+    void pruneReports(ControllerState state) {
+        Set<PartitionId> leaderless = state.getPartitionIndex().leaderless();
+        if (reports.size() > leaderless.size()) {
+            reports.keySet().removeIf(partitionId -> !leaderless.contains(partitionId));
+        }
+    }
+
+    private void completeElection(
+            WriteBatch batch, PartitionId partitionId, BrokerIncarnation leader, ElectionKind kind) {
+        reports.remove(partitionId);
+        elections.electLeader(batch, partitionId, leader, kind);
+    }
+
+    private List<Report> listValidReports(MetadataImage image, PartitionId partitionId, PartitionState partition) {
+        return reports.getOrDefault(partitionId, Map.of()).values().stream()
+                .filter(report -> report.epoch() == partition.epoch() && image.isLive(report.sender()))
+                .toList();
+    }
+
+    private static List<Integer> listMissingReplicas(
+            ControllerState state, PartitionState partition, List<Report> validReports) {
+        return partition.replicas().stream()
+                .filter(brokerId -> !state.getEvidence(brokerId).declaredLost()
+                        && validReports.stream()
+                                .noneMatch(report -> report.sender().brokerId() == brokerId))
+                .toList();
+    }
+
+    private record Report(BrokerIncarnation sender, int epoch, LogPosition position, long receivedMs) {}
+}

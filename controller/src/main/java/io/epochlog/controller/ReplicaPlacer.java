@@ -1,0 +1,190 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.PartitionIndex;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.control.ControllerError;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Places the replicas of one request. Confined to the state thread.
+ *
+ * <p>Brokers form a ring in which racks, and the hosts within a rack, alternate. The replicas of a partition span at
+ * most {@code peerLimit / 2} steps of the ring, so a broker shares partitions with at most {@code peerLimit} others. The
+ * order of priorities is: two live replicas, distinct racks, distinct hosts, the span, live brokers, balance.
+ */
+final class ReplicaPlacer {
+    private final RandomGenerator random;
+    private final List<Node> ring;
+    private final Map<Integer, Node> nodesById = new HashMap<>();
+    private final List<Node> leaderOrder;
+    private final int maxSpan;
+    private final long rackCount;
+    private final long hostCount;
+    private int nextLeaderIndex;
+
+    /** Uses all registered brokers that are not being decommissioned. */
+    ReplicaPlacer(ControllerState state, int peerLimit, RandomGenerator random) {
+        this.random = random;
+        List<Node> nodes = state.getImage().getBrokers().stream()
+                .filter(broker ->
+                        !state.getEvidence(broker.identity().brokerId()).decommissioning())
+                .map(broker -> new Node(
+                        broker,
+                        state.getPartitionIndex().getLoad(broker.identity().brokerId())))
+                .toList();
+        ring = interleaveGroups(groupNodes(nodes, node -> node.rack).stream()
+                .map(rack -> interleaveGroups(groupNodes(rack, node -> node.host)))
+                .toList());
+        for (int index = 0; index < ring.size(); index++) {
+            ring.get(index).ringIndex = index;
+            nodesById.put(ring.get(index).brokerId, ring.get(index));
+        }
+        maxSpan = ring.size() <= peerLimit + 1 ? ring.size() : peerLimit / 2;
+        rackCount = nodes.stream().map(node -> node.rack).distinct().count();
+        hostCount = nodes.stream().map(node -> node.host).distinct().count();
+        leaderOrder = new ArrayList<>(ring.stream().filter(node -> node.live).toList());
+        Collections.shuffle(leaderOrder, random);
+        leaderOrder.sort(Comparator.comparingInt(node -> node.preferredCount));
+    }
+
+    /** Returns the replicas of a new partition. Preferred leaders rotate, beginning with the least loaded broker. */
+    List<Integer> placePartition(int replicationFactor) {
+        checkCapacity(replicationFactor);
+        List<Node> selected = new ArrayList<>(List.of(leaderOrder.get(nextLeaderIndex++ % leaderOrder.size())));
+        while (selected.size() < replicationFactor) {
+            long failedCount = selected.stream().filter(node -> !node.live).count();
+            selected.add(selectFollower(selected, failedCount >= replicationFactor - 2));
+        }
+        return selected.stream().map(node -> node.brokerId).toList();
+    }
+
+    /** Returns {@code replicas} with another broker at the index of each one that is being decommissioned. */
+    List<Integer> replaceReplicas(List<Integer> replicas) {
+        checkCapacity(replicas.size());
+        List<Node> selected = new ArrayList<>(
+                replicas.stream().map(nodesById::get).filter(Objects::nonNull).toList());
+        List<Integer> result = new ArrayList<>();
+        for (int brokerId : replicas) {
+            if (nodesById.containsKey(brokerId)) {
+                result.add(brokerId);
+            } else {
+                selected.add(
+                        selected.isEmpty()
+                                ? leaderOrder.get(nextLeaderIndex++ % leaderOrder.size())
+                                : selectFollower(selected, false));
+                result.add(selected.getLast().brokerId);
+            }
+        }
+        return result;
+    }
+
+    private void checkCapacity(int replicationFactor) {
+        if (replicationFactor > ring.size() || leaderOrder.size() < 2) {
+            throw new RequestException(
+                    ControllerError.INVALID_REPLICATION_FACTOR,
+                    "replicationFactor=" + replicationFactor + " needs as many brokers, two of them live, but "
+                            + ring.size() + " are available and " + leaderOrder.size() + " live");
+        }
+    }
+
+    /** Searches outwards from the first replica, and beyond the span only for a missing rack, host or live broker. */
+    private Node selectFollower(List<Node> selected, boolean mustBeLive) {
+        boolean rackUnused = selected.stream().map(node -> node.rack).distinct().count() < rackCount;
+        boolean hostUnused = selected.stream().map(node -> node.host).distinct().count() < hostCount;
+        Candidate best = null;
+        for (int distance = 1; distance <= ring.size() / 2; distance++) {
+            if (distance > maxSpan
+                    && best != null
+                    && !(rackUnused && best.rackConflicts() > 0)
+                    && !(hostUnused && best.hostConflicts() > 0)) {
+                break;
+            }
+            for (int direction = -1; direction <= 1; direction += 2) {
+                Node node = ring.get(Math.floorMod(selected.getFirst().ringIndex + direction * distance, ring.size()));
+                if (!selected.contains(node) && (node.live || !mustBeLive)) {
+                    Candidate candidate = rateCandidate(node, selected);
+                    best = best == null || Candidate.ORDER.compare(candidate, best) < 0 ? candidate : best;
+                }
+            }
+        }
+        Node follower = Objects.requireNonNull(best).node();
+        follower.followerCount++;
+        follower.addedCount++;
+        return follower;
+    }
+
+    private Candidate rateCandidate(Node node, List<Node> selected) {
+        int rackConflicts = 0;
+        int hostConflicts = 0;
+        int span = maxSpan;
+        for (Node other : selected) {
+            rackConflicts += other.rack.equals(node.rack) ? 1 : 0;
+            hostConflicts += other.host.equals(node.host) ? 1 : 0;
+            int distance = Math.abs(other.ringIndex - node.ringIndex);
+            span = Math.max(span, Math.min(distance, ring.size() - distance));
+        }
+        return new Candidate(node, rackConflicts, hostConflicts, span, random.nextInt());
+    }
+
+    private static List<List<Node>> groupNodes(List<Node> nodes, Function<Node, String> key) {
+        Map<String, List<Node>> groups = new TreeMap<>();
+        nodes.forEach(node ->
+                groups.computeIfAbsent(key.apply(node), _ -> new ArrayList<>()).add(node));
+        return List.copyOf(groups.values());
+    }
+
+    /** Spreads each group evenly over the result, keeping its order. */
+    private static List<Node> interleaveGroups(List<List<Node>> groups) {
+        List<Map.Entry<Double, Node>> ranked = new ArrayList<>();
+        for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
+            List<Node> group = groups.get(groupIndex);
+            for (int index = 0; index < group.size(); index++) {
+                ranked.add(Map.entry((index + (groupIndex + 0.5) / groups.size()) / group.size(), group.get(index)));
+            }
+        }
+        return ranked.stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private record Candidate(Node node, int rackConflicts, int hostConflicts, int span, int tieBreaker) {
+        /** Replicas added by this request count twice, so that a new, empty broker does not get a whole topic. */
+        static final Comparator<Candidate> ORDER = Comparator.comparingInt(Candidate::rackConflicts)
+                .thenComparingInt(Candidate::hostConflicts)
+                .thenComparingInt(Candidate::span)
+                .thenComparing(candidate -> !candidate.node().live)
+                .thenComparingInt(candidate -> candidate.node().followerCount + candidate.node().addedCount)
+                .thenComparingInt(Candidate::tieBreaker);
+    }
+
+    private static final class Node {
+        private final int brokerId;
+        private final String rack;
+        private final String host;
+        private final boolean live;
+        private final int preferredCount;
+        private int followerCount;
+        private int addedCount;
+        private int ringIndex;
+
+        Node(BrokerState broker, PartitionIndex.BrokerLoad load) {
+            brokerId = broker.identity().brokerId();
+            rack = broker.profile().rack();
+            host = broker.profile().machine();
+            live = broker.live();
+            preferredCount = load.preferredCount();
+            followerCount = load.partitions().size() - load.preferredCount();
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.epochlog.controller;
+
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import java.util.UUID;
+
+/** A {@link ControllerRequest} is refused. The message is shown to the user. */
+final class RequestException extends RuntimeException {
+    private final ControllerError error;
+
+    RequestException(ControllerError error, String message) {
+        super(message, null, false, false);
+        this.error = error;
+    }
+
+    static Topic requireTopic(MetadataImage image, UUID topicId) {
+        Topic topic = image.findTopic(topicId);
+        if (topic == null) {
+            throw new RequestException(ControllerError.UNKNOWN_TOPIC, "topicId=" + topicId + " does not exist");
+        }
+        return topic;
+    }
+
+    static PartitionState requirePartition(MetadataImage image, PartitionId partitionId) {
+        Topic topic = requireTopic(image, partitionId.topicId());
+        PartitionState partition = image.findPartition(partitionId);
+        if (partition == null) {
+            throw new RequestException(
+                    ControllerError.UNKNOWN_PARTITION,
+                    "topic '" + topic.name() + "' has no partition=" + partitionId.index() + ": partitionCount="
+                            + topic.partitions().size());
+        }
+        return partition;
+    }
+
+    static BrokerState requireBroker(MetadataImage image, int brokerId) {
+        BrokerState broker = image.findBroker(brokerId);
+        if (broker == null) {
+            throw new RequestException(ControllerError.UNKNOWN_BROKER, "brokerId=" + brokerId + " is not registered");
+        }
+        return broker;
+    }
+
+    ControllerReply getReply() {
+        return new ControllerReply.Failure(error, String.valueOf(getMessage()));
+    }
+}

@@ -1,0 +1,189 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+
+/** Creates, changes and deletes topics. Confined to the state thread. A resend of each request is harmless. */
+final class TopicOperations {
+    /** Bounds the time for which one request occupies the state thread. */
+    private static final int MAX_PARTITIONS_PER_REQUEST = 10_000;
+
+    private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
+    private static final int DEFAULT_PARTITION_COUNT = 1;
+
+    private final Function<ControllerState, ReplicaPlacer> placerFactory;
+    private final LeaderElections elections;
+
+    TopicOperations(Function<ControllerState, ReplicaPlacer> placerFactory, LeaderElections elections) {
+        this.placerFactory = placerFactory;
+        this.elections = elections;
+    }
+
+    ControllerReply createTopic(WriteBatch batch, ControllerRequest.CreateTopic request) {
+        TopicValidation.checkName(request.name());
+        MetadataImage image = batch.getImage();
+        Topic existing = image.findTopic(request.name());
+        if (existing != null && existing.id().equals(request.topicId())) {
+            return new ControllerReply.TopicCreated(
+                    existing.id(), existing.partitions().size(), getReplicationFactor(existing));
+        }
+        if (existing != null) {
+            throw new RequestException(
+                    ControllerError.TOPIC_ALREADY_EXISTS, "topic '" + request.name() + "' already exists");
+        }
+        if (image.isTopicDeleted(request.topicId()) || image.findTopic(request.topicId()) != null) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST, "topicId=" + request.topicId() + " has been used before");
+        }
+        TopicConfig config =
+                TopicValidation.mergeSettings(request.name(), TopicConfig.DEFAULTS, request.settings(), List.of());
+        List<List<Integer>> manual = request.assignments();
+        if (!manual.isEmpty() && (request.partitionCount() != -1 || request.replicationFactor() != -1)) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "with an explicit assignment, partitionCount and replicationFactor must be -1");
+        }
+        int partitionCount = request.partitionCount() != -1
+                ? request.partitionCount()
+                : manual.isEmpty() ? DEFAULT_PARTITION_COUNT : manual.size();
+        int replicationFactor = request.replicationFactor() != -1
+                ? request.replicationFactor()
+                : manual.isEmpty()
+                        ? TopicValidation.MIN_REPLICATION_FACTOR
+                        : manual.getFirst().size();
+        TopicValidation.checkReplicationFactor(replicationFactor, config);
+        List<List<Integer>> assignments = assignPartitions(batch, partitionCount, replicationFactor, manual);
+        if (!request.validateOnly()) {
+            batch.changeImage(new MetadataRecord.PutTopic(request.topicId(), request.name(), config));
+            createPartitions(batch, request.topicId(), 0, assignments);
+        }
+        return new ControllerReply.TopicCreated(request.topicId(), partitionCount, replicationFactor);
+    }
+
+    void addPartitions(WriteBatch batch, ControllerRequest.AddPartitions request) {
+        Topic topic = RequestException.requireTopic(batch.getImage(), request.topicId());
+        int currentCount = topic.partitions().size();
+        if (currentCount == request.newCount() && request.currentCount() < currentCount) {
+            return;
+        }
+        if (topic.isInternal()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "adding partitions to " + topic.name() + " would separate groups from their offsets");
+        }
+        if (request.newCount() <= currentCount || request.newCount() > MAX_PARTITIONS_PER_TOPIC) {
+            throw new RequestException(
+                    ControllerError.INVALID_PARTITIONS,
+                    "partitionCount=" + request.newCount() + " must be above the current " + currentCount
+                            + " and at most " + MAX_PARTITIONS_PER_TOPIC);
+        }
+        List<List<Integer>> assignments = assignPartitions(
+                batch, request.newCount() - currentCount, getReplicationFactor(topic), request.assignments());
+        if (!request.validateOnly()) {
+            createPartitions(batch, topic.id(), currentCount, assignments);
+        }
+    }
+
+    void alterSettings(WriteBatch batch, ControllerRequest.AlterTopicSettings request) {
+        Topic topic = RequestException.requireTopic(batch.getImage(), request.topicId());
+        TopicConfig config =
+                TopicValidation.mergeSettings(topic.name(), topic.config(), request.settings(), request.resetKeys());
+        if (config.getMinInSyncReplicas() > topic.config().getMinInSyncReplicas()) {
+            topic.partitions()
+                    .forEach(partition -> TopicValidation.checkReplicationFactor(
+                            Reassignments.getFinalReplicas(partition).size(), config));
+        }
+        if (!request.validateOnly() && !config.equals(topic.config())) {
+            batch.changeImage(new MetadataRecord.PutTopic(topic.id(), topic.name(), config));
+        }
+    }
+
+    /** R12: later topics begin above this one's epochs, so a client never takes a recreated topic's metadata for old. */
+    void deleteTopic(WriteBatch batch, UUID topicId) {
+        if (batch.getImage().isTopicDeleted(topicId)) {
+            return;
+        }
+        Topic topic = RequestException.requireTopic(batch.getImage(), topicId);
+        if (topic.isInternal()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    topic.name() + " holds the committed offsets and cannot be deleted");
+        }
+        int highestEpoch = topic.partitions().stream()
+                .mapToInt(PartitionState::epoch)
+                .max()
+                .orElse(-1);
+        batch.addRecord(
+                new ControllerRecord.SetFirstEpoch(Math.max(batch.getState().getFirstEpoch(), highestEpoch + 1)));
+        batch.changeImage(new MetadataRecord.RemoveTopic(topicId));
+        batch.countInputs(topic.partitions().size());
+    }
+
+    private List<List<Integer>> assignPartitions(
+            WriteBatch batch, int count, int replicationFactor, List<List<Integer>> manual) {
+        if (count < 1 || count > MAX_PARTITIONS_PER_REQUEST) {
+            throw new RequestException(
+                    ControllerError.INVALID_PARTITIONS,
+                    "partitionCount=" + count + " is outside 1 to " + MAX_PARTITIONS_PER_REQUEST
+                            + ", the limit for one request");
+        }
+        batch.countInputs(count);
+        if (manual.isEmpty()) {
+            ReplicaPlacer placer = placerFactory.apply(batch.getState());
+            List<List<Integer>> assignments = new ArrayList<>();
+            while (assignments.size() < count) {
+                assignments.add(placer.placePartition(replicationFactor));
+            }
+            return assignments;
+        }
+        if (manual.size() != count) {
+            throw new RequestException(
+                    ControllerError.INVALID_REPLICA_ASSIGNMENT,
+                    "the assignment lists " + manual.size() + " partitions; expected " + count);
+        }
+        for (List<Integer> replicas : manual) {
+            TopicValidation.checkAssignment(batch.getState(), replicas);
+            if (replicas.size() != replicationFactor
+                    || LeaderElections.listLiveIncarnations(batch.getImage(), replicas)
+                                    .size()
+                            < 2) {
+                throw new RequestException(
+                        ControllerError.INVALID_REPLICA_ASSIGNMENT,
+                        "replicas=" + replicas + " must be " + replicationFactor
+                                + " brokers, at least two of them live");
+            }
+        }
+        return manual;
+    }
+
+    /** R3: a new partition's ISR is its live replicas. */
+    private void createPartitions(WriteBatch batch, UUID topicId, int firstIndex, List<List<Integer>> assignments) {
+        int index = firstIndex;
+        for (List<Integer> replicas : assignments) {
+            List<BrokerIncarnation> isr = LeaderElections.listLiveIncarnations(batch.getImage(), replicas);
+            BrokerIncarnation leader = elections.selectLeader(batch, replicas, isr);
+            batch.putPartition(
+                    new PartitionId(topicId, index++),
+                    new PartitionState(
+                            replicas, List.of(), leader, batch.getState().getFirstEpoch(), 0, isr, null, -1, -1));
+        }
+    }
+
+    private static int getReplicationFactor(Topic topic) {
+        return Reassignments.getFinalReplicas(topic.partitions().getFirst()).size();
+    }
+}

@@ -1,0 +1,94 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.TopicSetting;
+import io.epochlog.metadata.control.ControllerError;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** Checks of topic names, settings and assignments. Each throws {@link RequestException}. */
+final class TopicValidation {
+    static final int MIN_REPLICATION_FACTOR = 3;
+
+    private static final int MAX_REPLICATION_FACTOR = 16;
+    private static final int MAX_NAME_LENGTH = 249;
+    private static final Pattern NAME_PATTERN = Pattern.compile("[a-zA-Z0-9._-]+");
+
+    private TopicValidation() {}
+
+    static void checkName(String name) {
+        if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+            throw new RequestException(
+                    ControllerError.INVALID_TOPIC,
+                    "the topic name has length=" + name.length() + "; expected 1 to " + MAX_NAME_LENGTH);
+        }
+        if (!NAME_PATTERN.matcher(name).matches() || name.equals(".") || name.equals("..")) {
+            throw new RequestException(
+                    ControllerError.INVALID_TOPIC,
+                    "topic name '" + name.replaceAll("\\p{Cc}", "?")
+                            + "' is invalid: use ASCII letters, digits, '.', '_' and '-', and neither '.' nor '..' alone");
+        }
+    }
+
+    /** Returns {@code config} without {@code resetKeys} and with {@code settings}, in canonical form. */
+    static TopicConfig mergeSettings(
+            String topicName, TopicConfig config, Map<String, String> settings, List<String> resetKeys) {
+        Map<String, String> overrides = new TreeMap<>(config.overrides());
+        try {
+            resetKeys.forEach(key -> overrides.remove(TopicSetting.getByKey(key).getKey()));
+            settings.forEach((key, value) -> {
+                TopicSetting setting = TopicSetting.getByKey(key);
+                overrides.put(setting.getKey(), setting.normalizeValue(value));
+            });
+        } catch (IllegalArgumentException e) {
+            throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
+        }
+        TopicConfig merged = new TopicConfig(overrides);
+        if (topicName.equals(Topic.OFFSETS_TOPIC_NAME)
+                && (merged.getRetentionMs() != -1 || merged.getRetentionBytes() != -1)) {
+            throw new RequestException(
+                    ControllerError.INVALID_CONFIG, "retention on " + topicName + " would delete committed offsets");
+        }
+        return merged;
+    }
+
+    static void checkReplicationFactor(int replicationFactor, TopicConfig config) {
+        if (replicationFactor < MIN_REPLICATION_FACTOR || replicationFactor > MAX_REPLICATION_FACTOR) {
+            throw new RequestException(
+                    ControllerError.INVALID_REPLICATION_FACTOR,
+                    "replicationFactor=" + replicationFactor + " is outside " + MIN_REPLICATION_FACTOR + " to "
+                            + MAX_REPLICATION_FACTOR + ": writes need two in-sync replicas while a third has failed");
+        }
+        if (config.getMinInSyncReplicas() > replicationFactor) {
+            throw new RequestException(
+                    ControllerError.INVALID_CONFIG,
+                    "min.insync.replicas=" + config.getMinInSyncReplicas() + " exceeds replicationFactor="
+                            + replicationFactor);
+        }
+    }
+
+    static void checkAssignment(ControllerState state, List<Integer> replicas) {
+        Set<Integer> seenIds = new HashSet<>();
+        for (int brokerId : replicas) {
+            String problem = null;
+            if (!seenIds.add(brokerId)) {
+                problem = "appears twice";
+            } else if (state.getImage().findBroker(brokerId) == null) {
+                problem = "is not registered";
+            } else if (state.getEvidence(brokerId).decommissioning()) {
+                problem = "is being decommissioned";
+            }
+            if (problem != null) {
+                throw new RequestException(
+                        ControllerError.INVALID_REPLICA_ASSIGNMENT,
+                        "brokerId=" + brokerId + " of the assignment " + problem);
+            }
+        }
+    }
+}

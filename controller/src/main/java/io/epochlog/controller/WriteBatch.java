@@ -1,0 +1,106 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerReply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * The next log entry. Operations add records, and read the committed state as it will be after the records so far.
+ * Confined to the state thread.
+ */
+final class WriteBatch {
+    private final List<ControllerRecord> records = new ArrayList<>();
+    private final List<Runnable> commitCallbacks = new ArrayList<>();
+    private final Map<Integer, Integer> electionCounts = new HashMap<>();
+    private ControllerState state;
+    private int inputCount;
+
+    WriteBatch(ControllerState committedState) {
+        state = committedState.createCopy();
+    }
+
+    ControllerState getState() {
+        return state;
+    }
+
+    MetadataImage getImage() {
+        return state.getImage();
+    }
+
+    /** Returns the state of a partition that exists. */
+    PartitionState getPartition(PartitionId partitionId) {
+        return Objects.requireNonNull(getImage().findPartition(partitionId));
+    }
+
+    /** Returns the state of a broker that exists. */
+    BrokerState getBroker(int brokerId) {
+        return Objects.requireNonNull(getImage().findBroker(brokerId));
+    }
+
+    List<ControllerRecord> getRecords() {
+        return records;
+    }
+
+    List<Runnable> getCommitCallbacks() {
+        return commitCallbacks;
+    }
+
+    void addRecord(ControllerRecord record) {
+        state.replayRecord(getImage().getIndex(), record);
+        records.add(record);
+    }
+
+    void changeImage(MetadataRecord record) {
+        addRecord(new ControllerRecord.ChangeImage(record));
+    }
+
+    void putPartition(PartitionId partitionId, PartitionState partition) {
+        changeImage(new MetadataRecord.PutPartition(partitionId, partition));
+    }
+
+    /** Runs {@code callback} once everything that this batch read and wrote is known to be committed. */
+    void addCommitCallback(Runnable callback) {
+        commitCallbacks.add(callback);
+    }
+
+    /** Counts inputs that cost time even if they add no record, so that a batch takes bounded time. */
+    void countInputs(int count) {
+        inputCount += count;
+    }
+
+    int getWorkCount() {
+        return Math.max(inputCount, records.size());
+    }
+
+    int getElectionCount(int brokerId) {
+        return electionCounts.getOrDefault(brokerId, 0);
+    }
+
+    void countElection(int brokerId) {
+        electionCounts.merge(brokerId, 1, Integer::sum);
+    }
+
+    /** Runs a request's operation. If it throws {@link RequestException}, its records are discarded. */
+    ControllerReply runAtomically(Supplier<ControllerReply> operation) {
+        ControllerState savedState = state.createCopy();
+        int savedRecordCount = records.size();
+        try {
+            return operation.get();
+        } catch (RequestException e) {
+            state = savedState;
+            records.subList(savedRecordCount, records.size()).clear();
+            return e.getReply();
+        }
+    }
+}

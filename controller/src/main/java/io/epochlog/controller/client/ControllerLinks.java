@@ -1,0 +1,140 @@
+package io.epochlog.controller.client;
+
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerNetwork;
+import io.epochlog.runtime.network.PeerService;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker's connections to all controllers, which lets a new active controller announce itself without being searched
+ * for. Confined to the state thread. Silence is counted in ticks, so a pause of the broker itself closes nothing.
+ */
+final class ControllerLinks {
+    private static final int TICKS_PER_PING = 3;
+
+    private final PeerNetwork network;
+    private final long timeoutTicks;
+    private final Listener listener;
+    private final List<Link> links = new ArrayList<>();
+    private @Nullable Link activeLink;
+    private ControllerMessage.Status activeStatus = ControllerMessage.Status.STANDBY;
+    private long tickCount;
+
+    ControllerLinks(
+            PeerNetwork network,
+            Map<Integer, Endpoint> controllers,
+            ControllerClientSettings settings,
+            Listener listener) {
+        this.network = network;
+        this.timeoutTicks =
+                Math.max(2 * TICKS_PER_PING, settings.controllerTimeoutMs() / settings.heartbeatIntervalMs());
+        this.listener = listener;
+        new TreeMap<>(controllers).forEach((controllerId, endpoint) -> links.add(new Link(controllerId, endpoint)));
+    }
+
+    /** Returns -1 if no controller claims to be active. */
+    int getActiveId() {
+        return activeLink == null ? -1 : activeLink.controllerId;
+    }
+
+    /** Returns the broker's latest incarnation, as the active controller last stated it. */
+    long getStatedIncarnation() {
+        return activeStatus.incarnation();
+    }
+
+    /** Drops the message if no controller is active. */
+    void sendToActive(BrokerMessage message) {
+        if (activeLink != null) {
+            activeLink.sendMessage(message);
+        }
+    }
+
+    void runTick() {
+        boolean pingDue = tickCount++ % TICKS_PER_PING == 0 || activeLink == null;
+        for (Link link : links) {
+            if (link.connection != null && ++link.silentTicks > timeoutTicks) {
+                link.connection.close();
+                link.handleClose(CloseReason.CLOSED);
+            }
+            if (pingDue) {
+                link.sendPing();
+            }
+        }
+    }
+
+    private void selectActiveLink() {
+        Link selected = links.stream()
+                .filter(link -> link.status.activationIndex() > 0)
+                .max(Comparator.comparingLong(link -> link.status.activationIndex()))
+                .orElse(null);
+        ControllerMessage.Status previousStatus = activeStatus;
+        activeLink = selected;
+        activeStatus = selected == null ? ControllerMessage.Status.STANDBY : selected.status;
+        if (selected != null && !activeStatus.equals(previousStatus)) {
+            listener.handleActiveStatus(activeStatus.activationIndex() != previousStatus.activationIndex());
+        }
+    }
+
+    interface Listener {
+        /** The active controller's status changed. With {@code newSession}, messages sent before may have been lost. */
+        void handleActiveStatus(boolean newSession);
+
+        void handleMessage(ControllerMessage message);
+    }
+
+    private final class Link implements PeerListener {
+        private final int controllerId;
+        private final Endpoint endpoint;
+        private @Nullable PeerConnection connection;
+        private ControllerMessage.Status status = ControllerMessage.Status.STANDBY;
+        private long silentTicks;
+
+        Link(int controllerId, Endpoint endpoint) {
+            this.controllerId = controllerId;
+            this.endpoint = endpoint;
+        }
+
+        void sendPing() {
+            if (connection == null) {
+                connection = network.connect(controllerId, endpoint, PeerService.CONTROL, this);
+                silentTicks = 0;
+            }
+            sendMessage(new BrokerMessage.Ping());
+        }
+
+        void sendMessage(BrokerMessage message) {
+            Objects.requireNonNull(connection).send(BrokerMessage.CODEC.encode(message));
+        }
+
+        @Override
+        public void handleMessage(ByteBuffer bytes) {
+            ControllerMessage message = ControllerMessage.CODEC.decode(bytes);
+            silentTicks = 0;
+            if (message instanceof ControllerMessage.Status newStatus) {
+                status = newStatus;
+                selectActiveLink();
+            } else {
+                listener.handleMessage(message);
+            }
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            connection = null;
+            status = ControllerMessage.Status.STANDBY;
+            selectActiveLink();
+        }
+    }
+}

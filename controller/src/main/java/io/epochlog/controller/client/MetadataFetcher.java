@@ -1,0 +1,155 @@
+package io.epochlog.controller.client;
+
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.RecordList;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Long-polls one controller for metadata, a standby if possible. Confined to the state thread. The active controller
+ * states the current index in each heartbeat reply, so a silent source and a lagging one are detected in the same way.
+ */
+final class MetadataFetcher implements PeerListener {
+    private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
+    private final NodeRuntime runtime;
+    private final NavigableMap<Integer, Endpoint> controllers;
+    private final long timeoutTicks;
+    private final MetadataReplica replica;
+    private final UUID clusterId;
+    private final Metrics.Counter replacementCounter;
+    private @Nullable PeerConnection connection;
+    private MetadataImage partialSnapshot = MetadataImage.EMPTY;
+    private int nextChunkIndex;
+    private int activeId = -1;
+    private int attemptCount;
+    private long targetIndex;
+    private long stalledTicks;
+    private int timeoutDoublings;
+
+    MetadataFetcher(
+            NodeRuntime runtime,
+            Map<Integer, Endpoint> controllers,
+            ControllerClientSettings settings,
+            MetadataReplica replica,
+            UUID clusterId) {
+        this.runtime = runtime;
+        this.controllers = new TreeMap<>(controllers);
+        this.timeoutTicks = Math.max(1, settings.sourceTimeoutMs() / settings.heartbeatIntervalMs());
+        this.replica = replica;
+        this.clusterId = clusterId;
+        replacementCounter = runtime.metrics()
+                .createCounter("metadata_source_timeouts_total", "Metadata sources replaced because they lagged.");
+    }
+
+    /** Notes that the image at {@code index} is committed. */
+    void raiseTargetIndex(long index) {
+        targetIndex = Math.max(targetIndex, index);
+    }
+
+    void runTick(int newActiveId) {
+        boolean lagging = replica.getReceivedIndex() < targetIndex;
+        if (!lagging) {
+            stalledTicks = 0;
+            timeoutDoublings = 0;
+        } else if (connection != null && ++stalledTicks > timeoutTicks << timeoutDoublings) {
+            // The timeout doubles after each round of sources, so that a snapshot completes on a congested network.
+            if (attemptCount % controllers.size() == 0) {
+                timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);
+            }
+            replacementCounter.increment();
+            closeConnection();
+        }
+        if (newActiveId >= 0 && newActiveId != activeId) {
+            activeId = newActiveId;
+            if (!lagging && connection != null && connection.getRemoteNodeId() == activeId) {
+                attemptCount = 0;
+                closeConnection();
+            }
+        }
+        if (connection == null) {
+            int sourceId = selectNextSource();
+            connection = runtime.network()
+                    .connect(sourceId, Objects.requireNonNull(controllers.get(sourceId)), PeerService.METADATA, this);
+            sendFetch();
+        }
+    }
+
+    /** Cycles through the standbys, beginning with one that depends on the broker ID, and then the active controller. */
+    private int selectNextSource() {
+        List<Integer> sourceIds = new ArrayList<>(controllers.keySet());
+        boolean activeKnown = sourceIds.remove(Integer.valueOf(activeId));
+        Collections.rotate(sourceIds, runtime.nodeId());
+        if (activeKnown) {
+            sourceIds.add(activeId);
+        }
+        return sourceIds.get(Math.floorMod(attemptCount++, sourceIds.size()));
+    }
+
+    @Override
+    public void handleMessage(ByteBuffer bytes) {
+        switch (ControllerMessage.CODEC.decode(bytes)) {
+            case ControllerMessage.Deltas deltas -> replica.applyDeltas(deltas.deltas());
+            case ControllerMessage.SnapshotChunk chunk -> applyChunk(chunk);
+            default -> throw new MalformedDataException("unexpected message on the METADATA service");
+        }
+        stalledTicks = 0;
+        sendFetch();
+    }
+
+    private void applyChunk(ControllerMessage.SnapshotChunk chunk) {
+        if (chunk.chunkIndex() != nextChunkIndex
+                || (nextChunkIndex > 0 && chunk.imageIndex() != partialSnapshot.getIndex())) {
+            throw new MalformedDataException("chunkIndex=" + chunk.chunkIndex() + " of imageIndex=" + chunk.imageIndex()
+                    + ", expected chunkIndex=" + nextChunkIndex);
+        }
+        partialSnapshot = partialSnapshot.applyRecords(
+                chunk.imageIndex(), RecordList.CODEC.decode(chunk.records()).records());
+        if (++nextChunkIndex == chunk.chunkCount()) {
+            MetadataImage snapshot = partialSnapshot;
+            resetSnapshot();
+            replica.applySnapshot(snapshot);
+        }
+    }
+
+    private void sendFetch() {
+        Objects.requireNonNull(connection)
+                .send(BrokerMessage.CODEC.encode(
+                        new BrokerMessage.FetchMetadata(clusterId, replica.getReceivedIndex())));
+    }
+
+    private void closeConnection() {
+        Objects.requireNonNull(connection).close();
+        handleClose(CloseReason.CLOSED);
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {
+        connection = null;
+        stalledTicks = 0;
+        resetSnapshot();
+    }
+
+    private void resetSnapshot() {
+        partialSnapshot = MetadataImage.EMPTY;
+        nextChunkIndex = 0;
+    }
+}

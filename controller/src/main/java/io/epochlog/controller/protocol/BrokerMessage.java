@@ -1,0 +1,56 @@
+package io.epochlog.controller.protocol;
+
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.WireTag;
+import java.util.List;
+import java.util.UUID;
+
+/** What a broker sends to a controller. The broker ID is that of the connection. */
+public sealed interface BrokerMessage {
+    Codec<BrokerMessage> CODEC = Codec.deriveFrom(BrokerMessage.class);
+
+    /** Answered with {@code Status}. */
+    @WireTag(1)
+    record Ping() implements BrokerMessage {}
+
+    /**
+     * R2. Repeated until answered with {@code Registered} or {@code Refused}.
+     *
+     * @param processId chosen at random when the process starts
+     * @param sequence numbers the registrations of the process from 1; with {@code processId} it identifies a resend
+     * @param previousIncarnation from the latest {@code Status}. A registration is a compare-and-set on it, so that a
+     *     delayed message of a process that has ended cannot replace its successor.
+     */
+    @WireTag(2)
+    record Register(UUID processId, int sequence, long previousIncarnation, BrokerProfile profile, DiskReport report)
+            implements BrokerMessage {}
+
+    /** Answered with {@code HeartbeatAck}. Proposals and requests are accepted only after a valid heartbeat. */
+    @WireTag(3)
+    record Heartbeat(
+            UUID clusterId, long incarnation, long sentMs, long imageIndex, WalPosition walPosition, long walStallMs)
+            implements BrokerMessage {}
+
+    @WireTag(4)
+    record Propose(long incarnation, List<PartitionProposal> proposals) implements BrokerMessage {}
+
+    /** Answered with {@code Reply}. */
+    @WireTag(5)
+    record Request(long requestId, ControllerRequest request) implements BrokerMessage {}
+
+    /**
+     * A long poll on the METADATA service, answered with {@code Deltas} or the next {@code SnapshotChunk} once the
+     * source is past {@code imageIndex}.
+     */
+    @WireTag(6)
+    record FetchMetadata(UUID clusterId, long imageIndex) implements BrokerMessage {}
+
+    /** The answer to {@code Probe}. */
+    @WireTag(7)
+    record ProbeAnswer(UUID processId) implements BrokerMessage {}
+}

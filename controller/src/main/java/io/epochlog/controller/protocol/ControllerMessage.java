@@ -1,0 +1,66 @@
+package io.epochlog.controller.protocol;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.WireTag;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What a controller sends to a broker. */
+public sealed interface ControllerMessage {
+    Codec<ControllerMessage> CODEC = Codec.deriveFrom(ControllerMessage.class);
+
+    /**
+     * Sent in answer to {@code Ping}, and to all brokers when the controller becomes or ceases to be active.
+     *
+     * @param activationIndex the log index of this activation's first entry, or 0 on a standby controller
+     * @param incarnation the broker's latest registered incarnation, or 0
+     */
+    @WireTag(1)
+    record Status(long activationIndex, long incarnation) implements ControllerMessage {
+        public static final Status STANDBY = new Status(0, 0);
+    }
+
+    /** The registration is committed, and every image from {@code imageIndex} on reflects it. */
+    @WireTag(2)
+    record Registered(int sequence, UUID clusterId, long incarnation, long imageIndex) implements ControllerMessage {}
+
+    /** The process must stop, unless it has since replaced {@code incarnation}, which is 0 for a refused registration. */
+    @WireTag(3)
+    record Refused(long incarnation, String reason) implements ControllerMessage {
+        /** Explains why {@code identity} must stop, given its broker's latest registration. */
+        public static String describeReplacement(BrokerIncarnation identity, @Nullable BrokerState current) {
+            return current == null
+                    ? "broker " + identity + " was decommissioned"
+                    : "broker " + identity + " was superseded by " + current.identity() + " at "
+                            + current.profile().peerEndpoint() + ": another process registered the same broker ID";
+        }
+    }
+
+    @WireTag(4)
+    record HeartbeatAck(long sentMs, long imageIndex) implements ControllerMessage {}
+
+    /** Images from {@code imageIndex} on reflect the reply. */
+    @WireTag(5)
+    record Reply(long requestId, long imageIndex, ControllerReply reply) implements ControllerMessage {}
+
+    /** Consecutive deltas. */
+    @WireTag(6)
+    record Deltas(List<Delta> deltas) implements ControllerMessage {}
+
+    /** A part of the records that rebuild the image at {@code imageIndex}, as an encoded {@link RecordList}. */
+    @WireTag(7)
+    record SnapshotChunk(long imageIndex, int chunkIndex, int chunkCount, ByteBuffer records)
+            implements ControllerMessage {}
+
+    /** Sent on a new connection to a broker's peer endpoint, to learn which process listens there. */
+    @WireTag(8)
+    record Probe() implements ControllerMessage {}
+
+    /** The encoded {@link RecordList} that leads from the image at {@code previousIndex} to that at {@code index}. */
+    record Delta(long previousIndex, long index, ByteBuffer records) {}
+}

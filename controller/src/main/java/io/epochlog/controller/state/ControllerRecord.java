@@ -1,0 +1,36 @@
+package io.epochlog.controller.state;
+
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.codec.WireTag;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A change to the {@link ControllerState}. Brokers receive only the content of {@link ChangeImage}. */
+public sealed interface ControllerRecord {
+    /** Replay also adds a partition's new {@code lastStart} to its lineage, and drops a deleted topic's state. */
+    @WireTag(1)
+    record ChangeImage(MetadataRecord record) implements ControllerRecord {}
+
+    @WireTag(2)
+    record PutEvidence(int brokerId, BrokerEvidence evidence) implements ControllerRecord {}
+
+    @WireTag(3)
+    record PutWalPosition(int brokerId, WalPosition position) implements ControllerRecord {}
+
+    @WireTag(4)
+    record SetNextProducerId(long producerId) implements ControllerRecord {}
+
+    /** Sets the epoch at which new partitions begin (R12). */
+    @WireTag(5)
+    record SetFirstEpoch(int epoch) implements ControllerRecord {}
+
+    /** The assignment before the reassignment in progress, or an empty list when it has ended. */
+    @WireTag(6)
+    record PutOriginalReplicas(PartitionId partitionId, List<Integer> replicas) implements ControllerRecord {}
+
+    /** Replaces an {@link EpochLineage}. Used by snapshots. */
+    @WireTag(7)
+    record PutLineage(PartitionId partitionId, ByteBuffer entries) implements ControllerRecord {}
+}

@@ -1,0 +1,174 @@
+package io.epochlog.controller.state;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.Invariants;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The controllers' replicated state. Only {@link #replayRecord} changes it. An instance is confined to one thread, but
+ * all fields are persistent structures, so {@link #createCopy} takes constant time.
+ *
+ * <p>The image's index is that of the last log entry that changed the image. Entries that hold only WAL positions
+ * therefore cause no traffic to brokers.
+ */
+public final class ControllerState {
+    private static final WalPosition NO_WAL_POSITION = new WalPosition(0, 0);
+
+    private MetadataImage image = MetadataImage.EMPTY;
+    private PartitionIndex partitionIndex = PartitionIndex.EMPTY;
+    private PSortedMap<Integer, BrokerEvidence> evidence = TreePMap.empty();
+    private PSortedMap<Integer, WalPosition> walPositions = TreePMap.empty();
+    private PSortedMap<PartitionId, EpochLineage> lineages = TreePMap.empty();
+    private PSortedMap<PartitionId, List<Integer>> originalReplicas = TreePMap.empty();
+    private long nextProducerId;
+    private int firstEpoch;
+
+    public static ControllerState restoreFrom(LogEntry snapshot) {
+        ControllerState state = new ControllerState();
+        snapshot.records().forEach(record -> state.replayRecord(snapshot.label(), record));
+        return state;
+    }
+
+    public ControllerState createCopy() {
+        ControllerState copy = new ControllerState();
+        copy.image = image;
+        copy.partitionIndex = partitionIndex;
+        copy.evidence = evidence;
+        copy.walPositions = walPositions;
+        copy.lineages = lineages;
+        copy.originalReplicas = originalReplicas;
+        copy.nextProducerId = nextProducerId;
+        copy.firstEpoch = firstEpoch;
+        return copy;
+    }
+
+    public LogEntry createSnapshot() {
+        List<ControllerRecord> records = new ArrayList<>();
+        image.toRecords().forEach(record -> records.add(new ControllerRecord.ChangeImage(record)));
+        evidence.forEach((brokerId, value) -> records.add(new ControllerRecord.PutEvidence(brokerId, value)));
+        walPositions.forEach((brokerId, value) -> records.add(new ControllerRecord.PutWalPosition(brokerId, value)));
+        lineages.forEach(
+                (partitionId, value) -> records.add(new ControllerRecord.PutLineage(partitionId, value.getBytes())));
+        originalReplicas.forEach(
+                (partitionId, value) -> records.add(new ControllerRecord.PutOriginalReplicas(partitionId, value)));
+        records.add(new ControllerRecord.SetNextProducerId(nextProducerId));
+        records.add(new ControllerRecord.SetFirstEpoch(firstEpoch));
+        return new LogEntry(image.getIndex(), records);
+    }
+
+    public MetadataImage getImage() {
+        return image;
+    }
+
+    public PartitionIndex getPartitionIndex() {
+        return partitionIndex;
+    }
+
+    public @Nullable BrokerEvidence findEvidence(int brokerId) {
+        return evidence.get(brokerId);
+    }
+
+    /** Returns the evidence of a broker that has registered. */
+    public BrokerEvidence getEvidence(int brokerId) {
+        return Objects.requireNonNull(evidence.get(brokerId));
+    }
+
+    /** Returns 0 for a broker that never registered. */
+    public long getLastIncarnation(int brokerId) {
+        BrokerEvidence found = evidence.get(brokerId);
+        return found == null ? 0 : found.registration().incarnation();
+    }
+
+    public WalPosition getWalPosition(int brokerId) {
+        return walPositions.getOrDefault(brokerId, NO_WAL_POSITION);
+    }
+
+    public EpochLineage getLineage(PartitionId partitionId) {
+        return lineages.getOrDefault(partitionId, EpochLineage.EMPTY);
+    }
+
+    /** Returns an empty list unless a reassignment is in progress. */
+    public List<Integer> getOriginalReplicas(PartitionId partitionId) {
+        return originalReplicas.getOrDefault(partitionId, List.of());
+    }
+
+    public long getNextProducerId() {
+        return nextProducerId;
+    }
+
+    public int getFirstEpoch() {
+        return firstEpoch;
+    }
+
+    /** Applies a record of the log entry at {@code index}. */
+    public void replayRecord(long index, ControllerRecord record) {
+        switch (record) {
+            case ControllerRecord.ChangeImage(MetadataRecord change) -> {
+                updateDerivedState(change);
+                image = image.applyRecords(index, List.of(change));
+            }
+            case ControllerRecord.PutEvidence(int brokerId, BrokerEvidence value) ->
+                evidence = evidence.plus(brokerId, value);
+            case ControllerRecord.PutWalPosition(int brokerId, WalPosition position) ->
+                walPositions = walPositions.plus(brokerId, position);
+            case ControllerRecord.SetNextProducerId(long producerId) -> nextProducerId = producerId;
+            case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch;
+            case ControllerRecord.PutOriginalReplicas(PartitionId partitionId, List<Integer> replicas) ->
+                originalReplicas = replicas.isEmpty()
+                        ? originalReplicas.minus(partitionId)
+                        : originalReplicas.plus(partitionId, replicas);
+            case ControllerRecord.PutLineage(PartitionId partitionId, ByteBuffer entries) ->
+                lineages = lineages.plus(partitionId, EpochLineage.copyFrom(entries));
+        }
+    }
+
+    private void updateDerivedState(MetadataRecord change) {
+        if (change instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState after)) {
+            PartitionState before = image.findPartition(partitionId);
+            checkTransition(partitionId, before, after);
+            partitionIndex = partitionIndex.applyChange(partitionId, before, after);
+            if (after.lastStart() != null
+                    && (before == null || !after.lastStart().equals(before.lastStart()))) {
+                lineages = lineages.plus(partitionId, getLineage(partitionId).addEntry(after.lastStart()));
+            }
+        } else if (change instanceof MetadataRecord.RemoveTopic(UUID topicId)) {
+            Topic topic = image.findTopic(topicId);
+            for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
+                PartitionId partitionId = new PartitionId(topicId, index);
+                partitionIndex = partitionIndex.applyChange(
+                        partitionId, topic.partitions().get(index), null);
+                lineages = lineages.minus(partitionId);
+                originalReplicas = originalReplicas.minus(partitionId);
+            }
+        }
+    }
+
+    /** The active controller replays each record before it appends it, so a violation never reaches the log. */
+    private static void checkTransition(
+            PartitionId partitionId, @Nullable PartitionState before, PartitionState after) {
+        boolean valid = after.isr().size() >= 2;
+        for (BrokerIncarnation member : after.isr()) {
+            valid &= after.replicas().contains(member.brokerId());
+        }
+        if (before != null) {
+            boolean sameAssignment = Objects.equals(before.leader(), after.leader())
+                    && before.replicas().equals(after.replicas());
+            valid &= after.version() > before.version() && after.epoch() >= before.epoch() + (sameAssignment ? 0 : 1);
+        }
+        Invariants.checkState(
+                valid, "illegal change of partition=%s from %s to %s", partitionId, String.valueOf(before), after);
+    }
+}
