@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.ClusterVerifyCommand;
 import io.epochlog.launcher.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Spec;
             ClusterCommand.StartNodeCommand.class,
             ClusterCommand.StopCommand.class,
             ClusterHealthCommand.class,
+            ClusterVerifyCommand.class,
         })
 final class ClusterCommand {
     static final class DirectoryOption {

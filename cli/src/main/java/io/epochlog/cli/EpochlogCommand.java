@@ -1,6 +1,8 @@
 package io.epochlog.cli;
 
 import io.epochlog.cli.bench.BenchCommand;
+import io.epochlog.cli.operator.BrokerCommand;
+import io.epochlog.cli.operator.PartitionCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Option;
             BenchCommand.class,
             TopicCommand.class,
             GroupCommand.class,
+            PartitionCommand.class,
+            BrokerCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
         })

@@ -15,7 +15,7 @@ record BrokerContext(
         KafkaApiSettings settings,
         ControllerChannel controller,
         LogStore store,
-        MetadataRefresher refresher,
+        ImageRefresher refresher,
         LeaderResolver leaders,
         DiskReadLimiter diskReads,
         RefusalLog refusals) {

@@ -39,7 +39,7 @@ public final class KafkaApi {
                 settings,
                 controller,
                 store,
-                new MetadataRefresher(runtime.loop(), controller),
+                new ImageRefresher(runtime.loop(), controller),
                 new LeaderResolver(controller, replicas),
                 new DiskReadLimiter(settings.maxColdReadBytes()),
                 new RefusalLog(runtime));

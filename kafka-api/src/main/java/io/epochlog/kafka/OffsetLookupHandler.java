@@ -136,7 +136,7 @@ final class OffsetLookupHandler {
             return;
         }
         boolean epochCommitted = leader.isEpochCommitted();
-        DivergenceLookup.findDivergence(leader, consumerEpoch, divergence -> {
+        leader.findDivergence(consumerEpoch, divergence -> {
             if (!leader.isServing()) {
                 onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
             } else if (divergence != null) {

@@ -96,7 +96,7 @@ final class PartitionFetch {
             return;
         }
         barrier.addPart();
-        DivergenceLookup.findDivergence(checkedLeader, request.lastFetchedEpoch(), divergence -> {
+        checkedLeader.findDivergence(request.lastFetchedEpoch(), divergence -> {
             if (!checkedLeader.isServing()) {
                 refuseAsNotServing();
             } else if (divergence == null) {

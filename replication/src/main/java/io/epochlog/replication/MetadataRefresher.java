@@ -8,17 +8,17 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Brings the image up to date for any number of callers, with one controller request in flight. */
-final class MetadataRefresher {
+public final class MetadataRefresher {
     private final ControllerChannel controller;
     private List<Consumer<Boolean>> nextCallbacks = new ArrayList<>();
     private boolean requestInFlight;
 
-    MetadataRefresher(ControllerChannel controller) {
+    public MetadataRefresher(ControllerChannel controller) {
         this.controller = controller;
     }
 
     /** Reports true once the image holds everything that was committed before this call. */
-    void refreshMetadata(Consumer<Boolean> callback) {
+    public void refreshMetadata(Consumer<Boolean> callback) {
         nextCallbacks.add(callback);
         sendRequest();
     }

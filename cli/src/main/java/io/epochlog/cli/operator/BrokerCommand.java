@@ -1,0 +1,107 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.cli.CommandException;
+import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.cli.OutputOptions;
+import io.epochlog.cli.Table;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.BrokerState;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Groups the commands that act on brokers. */
+@Command(
+        name = "broker",
+        description = "List brokers and declare their data lost.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {BrokerCommand.ListCommand.class, BrokerCommand.DeclareLostCommand.class})
+public final class BrokerCommand {
+    record BrokerRow(
+            int id, long incarnation, boolean live, boolean draining, String address, String rack, String machine) {
+        static BrokerRow describeBroker(BrokerState broker) {
+            BrokerProfile profile = broker.profile();
+            return new BrokerRow(
+                    broker.identity().brokerId(),
+                    broker.identity().incarnation(),
+                    broker.live(),
+                    broker.draining(),
+                    OperatorClient.formatAddress(profile.kafkaEndpoint()),
+                    profile.rack(),
+                    profile.machine());
+        }
+
+        String formatState() {
+            return !live ? "down" : draining ? "draining" : "live";
+        }
+    }
+
+    @Command(name = "list", description = "List the registered brokers.")
+    static final class ListCommand implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Mixin
+        ConnectionOptions connection;
+
+        @Mixin
+        OutputOptions output;
+
+        @Override
+        public void run() {
+            List<BrokerRow> rows = ClusterView.queryCluster(connection, cluster -> {
+                if (!cluster.isMetadataCurrent()) {
+                    command.commandLine()
+                            .getErr()
+                            .println("warning: no controller answered, so the states may be stale");
+                }
+                return cluster.getBrokers().stream()
+                        .map(BrokerRow::describeBroker)
+                        .toList();
+            });
+            Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE");
+            rows.forEach(row -> table.addRow(
+                    row.id(), row.incarnation(), row.formatState(), row.address(), row.rack(), row.machine()));
+            output.print(rows, () -> table);
+        }
+    }
+
+    @Command(
+            name = "declare-lost",
+            description =
+                    "Declare that a stopped broker's disk is gone for good, so that recovery elections no longer wait for it.")
+    static final class DeclareLostCommand implements Runnable {
+        @Mixin
+        ConnectionOptions connection;
+
+        @Mixin
+        OutputOptions output;
+
+        @Parameters(paramLabel = "ID", description = "Broker ID.")
+        int brokerId;
+
+        @Option(
+                names = "--accept-data-loss",
+                required = true,
+                description = "Confirm that records which only this broker still holds may be lost.")
+        boolean isDataLossAccepted;
+
+        @Override
+        public void run() {
+            if (!isDataLossAccepted) {
+                throw new CommandException("nothing was changed, because --accept-data-loss is false");
+            }
+            BrokerRow row = ClusterView.queryCluster(connection, cluster -> {
+                BrokerState broker = cluster.getBroker(brokerId);
+                cluster.executeRequest(new OperatorRequest.DeclareLost(broker.identity()));
+                return BrokerRow.describeBroker(broker);
+            });
+            output.print(row, () -> "Declared incarnation " + row.incarnation() + " of broker " + row.id() + " lost.");
+        }
+    }
+}

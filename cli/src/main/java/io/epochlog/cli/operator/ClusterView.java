@@ -1,0 +1,187 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.cli.CommandException;
+import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.network.Endpoint;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Typed operator requests to a cluster, whose brokers are listed once, when the view is created. */
+final class ClusterView {
+    private static final int MAX_PARTITIONS_PER_REQUEST = 500;
+
+    private final OperatorTransport transport;
+    private final Endpoint bootstrapBroker;
+    private final OperatorResponse.Cluster cluster;
+    /** Why a broker is no longer asked, so that its timeout is paid once. */
+    private final Map<Integer, String> failuresByBrokerId = new TreeMap<>();
+
+    private ClusterView(OperatorTransport transport, Endpoint bootstrapBroker, OperatorResponse.Cluster cluster) {
+        this.transport = transport;
+        this.bootstrapBroker = bootstrapBroker;
+        this.cluster = cluster;
+    }
+
+    /** Connects, runs {@code action} and disconnects. */
+    static <T> T queryCluster(ConnectionOptions connection, Function<ClusterView, T> action) {
+        connection.checkReachable();
+        List<Endpoint> bootstrapBrokers = Arrays.stream(
+                        connection.getBootstrapServers().split(",", -1))
+                .map(String::strip)
+                .map(ClusterView::parseEndpoint)
+                .toList();
+        try (OperatorClient client = new OperatorClient(connection.getClientProperties(), connection.getTimeout())) {
+            return action.apply(connect(client, bootstrapBrokers));
+        }
+    }
+
+    /** Uses the first of {@code bootstrapBrokers} that answers. */
+    static ClusterView connect(OperatorTransport transport, List<Endpoint> bootstrapBrokers) {
+        List<String> failures = new ArrayList<>();
+        for (Endpoint broker : bootstrapBrokers) {
+            try {
+                return new ClusterView(
+                        transport,
+                        broker,
+                        castResponse(
+                                transport.sendRequest(broker, new OperatorRequest.DescribeCluster()),
+                                OperatorResponse.Cluster.class));
+            } catch (CommandException e) {
+                failures.add(String.valueOf(e.getMessage()));
+            }
+        }
+        throw new CommandException(String.join("; ", failures));
+    }
+
+    /** Returns false if no controller confirmed the metadata, which may then be stale. */
+    boolean isMetadataCurrent() {
+        return cluster.imageCurrent();
+    }
+
+    List<BrokerState> getBrokers() {
+        return cluster.brokers();
+    }
+
+    BrokerState getBroker(int brokerId) {
+        return getBrokers().stream()
+                .filter(broker -> broker.identity().brokerId() == brokerId)
+                .findFirst()
+                .orElseThrow(() -> new CommandException("broker " + brokerId + " is not registered"));
+    }
+
+    boolean isLive(BrokerIncarnation member) {
+        return getBrokers().stream()
+                .anyMatch(broker -> broker.live() && broker.identity().equals(member));
+    }
+
+    Topic fetchTopic(String name) {
+        return castResponse(
+                        transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeTopic(name)),
+                        OperatorResponse.TopicState.class)
+                .topic();
+    }
+
+    List<String> getTopicNames() {
+        return cluster.topicNames();
+    }
+
+    /** Sends a request that the controller executes, and throws its error. */
+    void executeRequest(OperatorRequest request) {
+        castResponse(transport.sendRequest(bootstrapBroker, request), OperatorResponse.Success.class);
+    }
+
+    /** Returns null if the broker is down or does not answer; {@link #getFailure} then says why. */
+    @Nullable
+    OperatorResponse askBroker(int brokerId, OperatorRequest request) {
+        if (failuresByBrokerId.containsKey(brokerId)) {
+            return null;
+        }
+        try {
+            BrokerState broker = getBroker(brokerId);
+            if (broker.live()) {
+                return transport.sendRequest(broker.profile().kafkaEndpoint(), request);
+            }
+            failuresByBrokerId.put(brokerId, "broker " + brokerId + " is down");
+        } catch (CommandException e) {
+            failuresByBrokerId.put(brokerId, String.valueOf(e.getMessage()));
+        }
+        return null;
+    }
+
+    @Nullable
+    String getFailure(int brokerId) {
+        return failuresByBrokerId.get(brokerId);
+    }
+
+    /** Returns, for each of {@code partitionIndexes}, the replicas that their brokers reported, by broker ID. */
+    Map<Integer, Map<Integer, ReplicaState>> fetchReplicas(Topic topic, List<Integer> partitionIndexes) {
+        Map<Integer, Map<Integer, ReplicaState>> replicasByPartition = new TreeMap<>();
+        Map<Integer, List<PartitionId>> partitionsByBrokerId = new TreeMap<>();
+        for (int index : partitionIndexes) {
+            replicasByPartition.put(index, new TreeMap<>());
+            for (int brokerId : topic.partitions().get(index).replicas()) {
+                partitionsByBrokerId
+                        .computeIfAbsent(brokerId, _ -> new ArrayList<>())
+                        .add(new PartitionId(topic.id(), index));
+            }
+        }
+        partitionsByBrokerId.forEach((brokerId, partitionIds) -> {
+            for (int start = 0; start < partitionIds.size(); start += MAX_PARTITIONS_PER_REQUEST) {
+                List<PartitionId> requestedIds =
+                        partitionIds.subList(start, Math.min(start + MAX_PARTITIONS_PER_REQUEST, partitionIds.size()));
+                if (askBroker(brokerId, new OperatorRequest.DescribeReplicas(requestedIds))
+                        instanceof OperatorResponse.Replicas answer) {
+                    answer.replicas()
+                            .forEach(replica -> Objects.requireNonNull(replicasByPartition.get(
+                                            replica.partitionId().index()))
+                                    .put(brokerId, replica));
+                }
+            }
+        });
+        return replicasByPartition;
+    }
+
+    /** Returns {@code partitionIndex} after checking that it exists, or all indexes if it is null. */
+    static List<Integer> selectPartitions(Topic topic, @Nullable Integer partitionIndex) {
+        int partitionCount = topic.partitions().size();
+        if (partitionIndex == null) {
+            return IntStream.range(0, partitionCount).boxed().toList();
+        }
+        if (partitionIndex < 0 || partitionIndex >= partitionCount) {
+            throw new CommandException("topic " + topic.name() + " has partitions 0 to " + (partitionCount - 1)
+                    + ", not " + partitionIndex);
+        }
+        return List.of(partitionIndex);
+    }
+
+    private static Endpoint parseEndpoint(String address) {
+        String host = Utils.getHost(address);
+        Integer port = Utils.getPort(address);
+        if (host == null || port == null) {
+            throw new CommandException("bootstrap server '" + address + "' is not HOST:PORT");
+        }
+        return new Endpoint(host, port);
+    }
+
+    private static <T extends OperatorResponse> T castResponse(OperatorResponse response, Class<T> expectedType) {
+        if (response instanceof OperatorResponse.Failure failure) {
+            throw new CommandException(failure.message());
+        }
+        return expectedType.cast(response);
+    }
+}

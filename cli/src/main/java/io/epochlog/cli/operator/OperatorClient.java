@@ -1,0 +1,140 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.cli.CommandException;
+import io.epochlog.kafka.operator.OperatorProtocol;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.network.Endpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ByteBufferSend;
+import org.apache.kafka.common.network.ChannelState;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.NetworkSend;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * A blocking client of the {@link OperatorProtocol}, for one thread. It uses the network layer of Kafka's client, so the
+ * usual TLS and SASL settings apply. A request is never resent.
+ */
+final class OperatorClient implements OperatorTransport, AutoCloseable {
+    private static final int MAX_RESPONSE_BYTES = 64 << 20;
+    private static final long POLL_INTERVAL_MS = 50;
+
+    private final Metrics metrics = new Metrics();
+    private final Selector selector;
+    private final Duration timeout;
+    private int correlationId;
+
+    OperatorClient(Properties clientProperties, Duration timeout) {
+        this.timeout = timeout;
+        LogContext logContext = new LogContext();
+        selector = new Selector(
+                MAX_RESPONSE_BYTES,
+                Selector.NO_IDLE_TIMEOUT_MS,
+                metrics,
+                Time.SYSTEM,
+                "operator",
+                Map.of(),
+                false,
+                ClientUtils.createChannelBuilder(new AdminClientConfig(clientProperties), Time.SYSTEM, logContext),
+                logContext);
+    }
+
+    @Override
+    public OperatorResponse sendRequest(Endpoint broker, OperatorRequest request) {
+        String address = formatAddress(broker);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        try {
+            if (selector.channel(address) == null) {
+                selector.connect(
+                        address,
+                        new InetSocketAddress(broker.host(), broker.port()),
+                        Selectable.USE_DEFAULT_BUFFER_SIZE,
+                        Selectable.USE_DEFAULT_BUFFER_SIZE);
+            }
+            pollUntil(address, deadlineNanos, () -> selector.isChannelReady(address));
+            selector.send(new NetworkSend(address, ByteBufferSend.sizePrefixed(encodeRequest(request))));
+            do {
+                pollOnce(address, deadlineNanos);
+            } while (selector.completedReceives().isEmpty());
+            return decodeResponse(selector.completedReceives().iterator().next());
+        } catch (IOException | MalformedDataException e) {
+            selector.close(address);
+            throw new CommandException("no answer from the broker at " + address + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        selector.close();
+        metrics.close();
+    }
+
+    static String formatAddress(Endpoint endpoint) {
+        return org.apache.kafka.common.utils.Utils.formatAddress(endpoint.host(), endpoint.port());
+    }
+
+    private void pollUntil(String address, long deadlineNanos, BooleanSupplier condition) throws IOException {
+        while (!condition.getAsBoolean()) {
+            pollOnce(address, deadlineNanos);
+        }
+    }
+
+    private void pollOnce(String address, long deadlineNanos) throws IOException {
+        if (System.nanoTime() - deadlineNanos > 0) {
+            throw new IOException("timed out after " + timeout.toMillis() + " ms (see --timeout)");
+        }
+        selector.poll(POLL_INTERVAL_MS);
+        ChannelState state = selector.disconnected().get(address);
+        if (state != null && selector.completedReceives().isEmpty()) {
+            throw new IOException(
+                    switch (state.state()) {
+                        case NOT_CONNECTED -> "cannot connect";
+                        case AUTHENTICATE, AUTHENTICATION_FAILED ->
+                            "authentication failed"
+                                    + (state.exception() == null
+                                            ? ""
+                                            : ": " + state.exception().getMessage());
+                        default -> "it closed the connection, so it is starting, isolated or not an epochlog broker";
+                    });
+        }
+    }
+
+    private ByteBuffer encodeRequest(OperatorRequest request) {
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(OperatorProtocol.API_KEY)
+                .setRequestApiVersion(OperatorProtocol.VERSION)
+                .setCorrelationId(++correlationId)
+                .setClientId("epochlog-cli");
+        ByteBuffer headerBytes = MessageUtil.toByteBufferAccessor(header, OperatorProtocol.REQUEST_HEADER_VERSION)
+                .buffer();
+        ByteBuffer body = OperatorProtocol.REQUEST_CODEC.encode(request);
+        return ByteBuffer.allocate(headerBytes.remaining() + body.remaining())
+                .put(headerBytes)
+                .put(body)
+                .flip();
+    }
+
+    private OperatorResponse decodeResponse(NetworkReceive receive) {
+        ByteBuffer payload = receive.payload();
+        if (payload.remaining() < Integer.BYTES || payload.getInt() != correlationId) {
+            throw new MalformedDataException("the response does not have correlationId=" + correlationId);
+        }
+        return OperatorProtocol.RESPONSE_CODEC.decode(payload);
+    }
+}
