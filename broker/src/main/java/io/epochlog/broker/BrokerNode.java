@@ -1,0 +1,76 @@
+package io.epochlog.broker;
+
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.ReplicaManager;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.storage.LogStore;
+import java.io.IOException;
+
+import io.epochlog.controller.client.BrokerDiskStatus;
+import io.epochlog.controller.client.ControllerClient;
+import io.epochlog.groups.GroupCoordinator;
+import io.epochlog.kafka.ClientConnection;
+import io.epochlog.kafka.ClientSession;
+import io.epochlog.kafka.KafkaApi;
+import io.epochlog.storage.WalLogStore;
+
+/** A whole broker on a {@link NodeRuntime}. The server and the simulator both run this class. */
+public final class BrokerNode {
+    private final LogStore store;
+    private final ControllerClient controller;
+    private final ReplicaManager replicas;
+    private final KafkaApi kafkaApi;
+
+    private BrokerNode(NodeRuntime runtime, BrokerSettings settings, LogStore store) {
+        this.store = store;
+        controller = new ControllerClient(
+                runtime, settings.controllers(), settings.profile(), settings.controllerClient(), new DiskStatus(store));
+        replicas = new ReplicaManager(runtime, settings.replication(), controller, store);
+        GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
+        kafkaApi = new KafkaApi(runtime, settings.kafkaApi(), controller, replicas, store, groups);
+    }
+
+    /** Recovers the store, which blocks, and begins to register. Call on the state thread. */
+    public static BrokerNode start(NodeRuntime runtime, BrokerSettings settings) throws IOException {
+        BrokerNode node = new BrokerNode(runtime, settings, WalLogStore.open(runtime, settings.storage()));
+        IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas);
+        node.store.setListener(cycle);
+        cycle.register();
+        return node;
+    }
+
+    /** Accepts a Kafka client. Any thread may call this. */
+    public ClientSession openSession(ClientConnection connection) {
+        return kafkaApi.openSession(connection);
+    }
+
+    public boolean isServing() {
+        return replicas.isServing();
+    }
+
+    public LogStore getStore() {
+        return store;
+    }
+
+    public ControllerChannel getController() {
+        return controller;
+    }
+
+    public LocalReplicas getReplicas() {
+        return replicas;
+    }
+
+    private record DiskStatus(LogStore store) implements BrokerDiskStatus {
+        @Override
+        public WalPosition getDurableWalPosition() {
+            return store.getDurableWalPosition();
+        }
+
+        @Override
+        public long getWalStallMs() {
+            return store.getWalStallMs();
+        }
+    }
+}

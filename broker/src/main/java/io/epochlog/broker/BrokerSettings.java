@@ -1,0 +1,25 @@
+package io.epochlog.broker;
+
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.runtime.network.Endpoint;
+import java.util.Map;
+
+import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.groups.GroupSettings;
+import io.epochlog.kafka.KafkaApiSettings;
+import io.epochlog.storage.StorageSettings;
+
+/**
+ * The settings of every part of a broker.
+ *
+ * @param controllers the peer endpoints of the controllers, by node ID
+ */
+public record BrokerSettings(
+        Map<Integer, Endpoint> controllers,
+        BrokerProfile profile,
+        StorageSettings storage,
+        ControllerClientSettings controllerClient,
+        ReplicationSettings replication,
+        GroupSettings groups,
+        KafkaApiSettings kafkaApi) {}
