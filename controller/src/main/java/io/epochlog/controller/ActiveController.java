@@ -52,14 +52,12 @@ final class ActiveController {
         this.committedState = committedState;
         queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
         detector = new FailureDetector(
-                runtime,
-                settings.failureDetection(),
-                committedState,
-                queue.createTrigger(batch -> getMembership().updateLiveness(batch)));
+                runtime, settings.failureDetection(), committedState, queue.createTrigger(this::updateLiveness));
         LeaderElections elections = new LeaderElections(runtime.metrics(), detector::isSuspect);
-        membership = new BrokerMembership(runtime.metrics(), detector, elections);
-        recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
         reassignments = new Reassignments(runtime.metrics(), elections);
+        membership = new BrokerMembership(runtime.metrics(), detector, elections, reassignments);
+        recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
+
         proposals = new ProposalHandler(runtime.metrics(), elections, recoveries, reassignments, detector);
         topics = new TopicOperations(this::createPlacer, elections);
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
@@ -134,6 +132,12 @@ final class ActiveController {
     /** Adds the request's records to {@code batch}, and returns the reply to send once they have committed. */
     ControllerReply executeRequest(WriteBatch batch, ControllerRequest request) {
         return batch.runAtomically(() -> dispatchRequest(batch, request));
+    }
+
+    private void updateLiveness(WriteBatch batch) {
+        if (membership.updateLiveness(batch, settings.batchRecordLimit())) {
+            queue.addOperation(this::updateLiveness);
+        }
     }
 
     private ControllerReply dispatchRequest(WriteBatch batch, ControllerRequest request) {

@@ -22,11 +22,14 @@ final class BrokerMembership {
 
     private final FailureDetector detector;
     private final LeaderElections elections;
+    private final Reassignments reassignments;
     private final Metrics.Counter failureCounter;
     private final Metrics.Counter revivalCounter;
     private final Metrics.Counter diskLossCounter;
 
-    BrokerMembership(Metrics metrics, FailureDetector detector, LeaderElections elections) {
+    BrokerMembership(
+            Metrics metrics, FailureDetector detector, LeaderElections elections, Reassignments reassignments) {
+        this.reassignments = reassignments;
         this.detector = detector;
         this.elections = elections;
         failureCounter = metrics.createCounter("controller_broker_failures_total", "Brokers declared failed.");
@@ -84,9 +87,14 @@ final class BrokerMembership {
         });
     }
 
-    /** Applies the failure detector's verdicts: all of them first, so that no election picks a broker that failed too. */
-    void updateLiveness(WriteBatch batch) {
+    /**
+     * Applies the failure detector's verdicts, all before their elections, so that none picks a broker that failed too.
+     * Takes no further broker once those taken hold {@code replicaLimit} replicas, and then returns true: the loss of a
+     * rack must not occupy the state thread for so long that the controller is deposed.
+     */
+    boolean updateLiveness(WriteBatch batch, int replicaLimit) {
         List<Integer> changedIds = new ArrayList<>();
+        int replicaCount = 0;
         for (BrokerState broker : batch.getImage().getBrokers()) {
             String reason = detector.findChange(broker);
             if (reason == null) {
@@ -94,6 +102,11 @@ final class BrokerMembership {
             }
             int brokerId = broker.identity().brokerId();
             changedIds.add(brokerId);
+            replicaCount += batch.getState()
+                    .getPartitionIndex()
+                    .getLoad(brokerId)
+                    .partitions()
+                    .size();
             recordWalPosition(batch, broker);
             batch.changeImage(new MetadataRecord.PutBroker(
                     new BrokerState(broker.identity(), broker.profile(), !broker.live(), broker.draining())));
@@ -105,8 +118,21 @@ final class BrokerMembership {
                 (broker.live() ? failureCounter : revivalCounter).increment();
                 LOG.info("Broker {} {}: {}", broker.identity(), broker.live() ? "has failed" : "is live again", reason);
             });
+            if (replicaCount >= replicaLimit) {
+                break;
+            }
         }
-        changedIds.forEach(brokerId -> elections.reconcileBroker(batch, brokerId));
+        for (int brokerId : changedIds) {
+            elections.reconcileBroker(batch, brokerId);
+            if (batch.getBroker(brokerId).live()) {
+                batch.getState()
+                        .getPartitionIndex()
+                        .getLoad(brokerId)
+                        .partitions()
+                        .forEach(partitionId -> reassignments.advanceReassignment(batch, partitionId));
+            }
+        }
+        return replicaCount >= replicaLimit;
     }
 
     /** Records WAL positions (R8), retries draining, and removes decommissioned brokers that have stopped. */

@@ -60,11 +60,11 @@ final class Reassignments {
         reassignPartition(batch, partitionId, batch.getState().getOriginalReplicas(partitionId));
     }
 
-    /** Takes the next step, if any, after the leader has started its epoch or changed the ISR. */
+    /** Takes the next step, if any, after an epoch start, an ISR change or the return of a member. */
     void advanceReassignment(WriteBatch batch, PartitionId partitionId) {
         PartitionState partition = batch.getPartition(partitionId);
         List<Integer> targetReplicas = partition.targetReplicas();
-        if (targetReplicas.isEmpty() || partition.leader() == null) {
+        if (targetReplicas.isEmpty() || partition.leader() == null || !partition.isEpochStarted()) {
             return;
         }
         List<Integer> inSyncIds = partition.isr().stream()

@@ -68,7 +68,8 @@ final class ControllerLinks {
                 link.connection.close();
                 link.handleClose(CloseReason.CLOSED);
             }
-            if (pingDue) {
+            // Heartbeats keep the link to the active controller open.
+            if (pingDue && (!link.equals(activeLink) || link.silentTicks > 1)) {
                 link.sendPing();
             }
         }

@@ -1,0 +1,93 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClusterChangeTest {
+    private final TestCluster cluster = new TestCluster(1, 5, ControllerSettings.DEFAULTS);
+
+    @Test
+    void r12RemovesReplicaOnlyAfterItLeftTheIsr() {
+        PartitionId partitionId = cluster.createPartition(4, 5, 3);
+        cluster.brokers.values().forEach(broker -> broker.changesIsr = broker.brokerId == 4);
+        cluster.sendRequest(new ControllerRequest.Reassign(partitionId, List.of(1, 2, 3)));
+        cluster.runForMs(3_000);
+        assertThat(cluster.listIsrIds(partitionId)).containsExactly(1, 2, 3, 4, 5);
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(4, 5, 3, 1, 2);
+        assertThat(cluster.getLeaderId(partitionId)).isIn(1, 2, 3);
+        cluster.brokers.values().forEach(broker -> broker.changesIsr = true);
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).replicas().equals(List.of(1, 2, 3)));
+        assertThat(cluster.listIsrIds(partitionId)).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void cancelsReassignmentToFailedBroker() {
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        assertThat(cluster.getError(new ControllerRequest.CancelReassignment(partitionId)))
+                .isEqualTo(ControllerError.NO_REASSIGNMENT_IN_PROGRESS);
+        cluster.killBrokers(4);
+        cluster.sendRequest(new ControllerRequest.Reassign(partitionId, List.of(1, 2, 4)));
+        cluster.failOverController();
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3, 4);
+        cluster.sendRequest(new ControllerRequest.CancelReassignment(partitionId));
+        cluster.waitUntil(
+                () -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void returnsLeadershipGradually() {
+        cluster.createTopic("t", 250);
+        cluster.killBrokers(1);
+        cluster.startBrokers(1);
+        assertThat(cluster.waitUntil(() -> countLeaderships(1) > 0)).isGreaterThan(4_900);
+        assertThat(countLeaderships(1)).isEqualTo(16);
+        assertThat(cluster.waitUntil(() -> countLeaderships(1) == 50)).isBetween(700L, 1_100L);
+    }
+
+    @Test
+    void keepsDrainingBrokerWithoutLeadershipUntilItRestarts() {
+        cluster.createTopic("t", 20);
+        cluster.sendRequest(new ControllerRequest.SetDraining(1, true));
+        assertThat(countLeaderships(1)).isZero();
+        cluster.runForMs(10_000);
+        assertThat(countLeaderships(1)).isZero();
+        cluster.killBrokers(1);
+        cluster.startBrokers(1);
+        cluster.waitUntil(() -> countLeaderships(1) == 4);
+    }
+
+    @Test
+    void decommissionsBrokersWhileEnoughRemain() {
+        UUID topicId = cluster.createTopic("t", 20);
+        cluster.killBrokers(2);
+        for (int brokerId : List.of(1, 2)) {
+            assertThat(cluster.getError(new ControllerRequest.Decommission(brokerId)))
+                    .isEqualTo(ControllerError.NONE);
+        }
+        assertThat(cluster.getError(new ControllerRequest.Decommission(3)))
+                .isEqualTo(ControllerError.INVALID_REPLICATION_FACTOR);
+        cluster.waitUntil(() -> cluster.getImage().findBroker(2) == null);
+        cluster.runForMs(2_000);
+        assertThat(cluster.getImage().findTopic(topicId).partitions())
+                .allMatch(state -> Set.copyOf(state.replicas()).equals(Set.of(3, 4, 5)));
+        assertThat(cluster.getImage().findBroker(3).draining()).isFalse();
+        cluster.killBrokers(1);
+        cluster.waitUntil(() -> cluster.getImage().findBroker(1) == null);
+        cluster.startBrokers(1);
+        assertThat(cluster.getBroker(1).getIdentity().incarnation()).isEqualTo(2);
+    }
+
+    private long countLeaderships(int brokerId) {
+        return cluster.getImage().findTopic("t").partitions().stream()
+                .filter(state -> state.leader() != null && state.leader().brokerId() == brokerId)
+                .count();
+    }
+}

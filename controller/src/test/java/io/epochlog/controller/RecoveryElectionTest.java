@@ -1,0 +1,280 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.PartitionProposal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** R8 and R9. Brokers 1, 2 and 3 are the replicas A, B and C; broker 4 only carries the operator's requests. */
+class RecoveryElectionTest {
+    private final TestCluster cluster = new TestCluster(4);
+    private final PartitionId partitionId = cluster.createPartition(1, 2, 3);
+
+    @Test
+    void electsHighestPositionOnceAllHaveReported() {
+        cluster.cutPower(1, 2, 3);
+        assertThat(getState().leader()).isNull();
+        assertThat(getState().epoch()).isEqualTo(1);
+        restartBroker(1, 0, 100);
+        restartBroker(2, 0, 100);
+        restartBroker(3, 0, 101);
+        assertThat(waitForLeader(3)).isLessThan(50);
+        assertThat(getState().lastRecoveryEpoch()).isEqualTo(2);
+        assertThat(getState().lastForcedEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void electsTwoSecondsAfterSecondCredibleReport() {
+        cluster.cutPower(1, 2, 3);
+        restartBroker(1, 0, 100);
+        assertStaysOffline();
+        restartBroker(2, 0, 102);
+        assertThat(waitForLeader(2)).isBetween(1_950L, 2_350L);
+    }
+
+    @Test
+    void h14WaitsForTheMemberThatHoldsAllData() {
+        removeCFromIsr();
+        cluster.cutPower(1, 2);
+        restartBroker(3, 0, 60);
+        restartBroker(1, 0, 80);
+        assertStaysOffline();
+        restartBroker(2, 0, 100);
+        waitForLeader(2);
+    }
+
+    @Test
+    void h15PrefersEmptyCommittedEpochToStaleTail() {
+        cluster.killBrokers(3);
+        for (int epoch = 0; epoch < 3; epoch++) {
+            cluster.runForMs(50);
+            cluster.getBroker(cluster.getLeaderId(partitionId))
+                    .client
+                    .sendProposals(List.of(new PartitionProposal.HandOver(partitionId, epoch)));
+            cluster.runForMs(50);
+        }
+        assertThat(getState().lastStart().epoch()).isEqualTo(3);
+        cluster.cutPower(1, 2);
+        restartBroker(3, 2, 8);
+        assertStaysOffline();
+        restartBroker(1, 3, 10);
+        restartBroker(2, 3, 10);
+        waitForLeader(1);
+    }
+
+    @Test
+    void distrustsEmptyOldAndDamagedDisksAcrossLaterRestarts() {
+        cluster.getBroker(2).walPosition = new WalPosition(1, 500);
+        cluster.runForMs(1_200);
+        cluster.failOverController();
+        cluster.cutPower(1, 2, 3);
+        cluster.failOverController();
+        cluster.getBroker(1).wipeDisk();
+        cluster.getBroker(2).walPosition = new WalPosition(1, 499);
+        cluster.getBroker(3).damagedPartitions = List.of(partitionId);
+        cluster.startBrokers(1, 2, 3);
+        assertStaysOffline();
+        cluster.killBrokers(1, 2, 3);
+        cluster.startBrokers(1, 2, 3);
+        assertStaysOffline();
+        assertThat(describeRecovery().credibleBrokerIds()).isEmpty();
+        assertThat(describeRecovery().positions()).containsOnlyKeys(1, 2, 3);
+    }
+
+    @Test
+    void limitsDamageToItsPartitionAndForgetsItAfterRejoining() {
+        PartitionId otherId = cluster.createPartition(1, 2, 3);
+        cluster.cutPower(1, 2, 3);
+        cluster.getBroker(1).damagedPartitions = List.of(partitionId);
+        cluster.startBrokers(1, 2);
+        cluster.waitUntil(() -> cluster.getLeaderId(otherId) > 0);
+        assertStaysOffline();
+        cluster.startBrokers(3);
+        cluster.waitUntil(() ->
+                getState().isr().stream().filter(cluster.getImage()::isLive).count() == 3);
+        cluster.cutPower(1, 2, 3);
+        assertThat(describeRecovery().credibleBrokerIds()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void detectsDiskFromBeforeTheIncarnationThatJoined() {
+        WalPosition oldPosition = cluster.getBroker(3).walPosition;
+        removeCFromIsr();
+        cluster.startBrokers(3);
+        cluster.getBroker(3).walPosition = oldPosition;
+        cluster.waitUntil(() -> getState().isr().size() == 3);
+        cluster.cutPower(1, 2, 3);
+        cluster.startBrokers(3);
+        assertThat(describeRecovery().credibleBrokerIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void countsLostIncarnationAsEmptyReport() {
+        assertThat(cluster.getError(new ControllerRequest.DeclareLost(new BrokerIncarnation(3, 1))))
+                .isEqualTo(ControllerError.INVALID_REQUEST);
+        cluster.cutPower(1, 2, 3);
+        cluster.getBroker(1).wipeDisk();
+        cluster.startBrokers(1);
+        restartBroker(2, 0, 100);
+        assertStaysOffline();
+        assertThat(describeRecovery().missingBrokerIds()).containsExactly(3);
+        assertThat(cluster.getError(new ControllerRequest.DeclareLost(new BrokerIncarnation(3, 7))))
+                .isEqualTo(ControllerError.INVALID_REQUEST);
+        declareLost(3);
+        waitForLeader(2);
+    }
+
+    @Test
+    void neverCountsLostIncarnationAsCredible() {
+        removeCFromIsr();
+        cluster.cutPower(1, 2);
+        restartBroker(3, 0, 60);
+        declareLost(1);
+        declareLost(2);
+        assertStaysOffline();
+    }
+
+    @Test
+    void repeatsElectionWhenElectedLeaderDiesBeforeStart() {
+        cluster.cutPower(1, 2, 3);
+        cluster.getBroker(3).startsEpochs = false;
+        restartBroker(1, 0, 100);
+        restartBroker(2, 0, 101);
+        restartBroker(3, 0, 102);
+        waitForLeader(3);
+        cluster.killBrokers(3);
+        assertThat(getState().leader()).isNull();
+        assertThat(waitForLeader(2)).isGreaterThan(1_900);
+        assertThat(getState().epoch()).isEqualTo(4);
+    }
+
+    @Test
+    void discardsReportOfReplacedIncarnation() {
+        cluster.cutPower(1, 2, 3);
+        restartBroker(1, 0, 200);
+        cluster.runForMs(50);
+        cluster.killBrokers(1);
+        cluster.getBroker(1).wipeDisk();
+        cluster.startBrokers(1);
+        restartBroker(2, 0, 100);
+        restartBroker(3, 0, 101);
+        waitForLeader(3);
+    }
+
+    @Test
+    void keepsDeadPairNotCredibleThroughStartEpoch() {
+        removeCFromIsr();
+        cluster.brokers.values().forEach(broker -> broker.changesIsr = false);
+        cluster.cutPower(1, 2);
+        cluster.getBroker(2).wipeDisk();
+        restartBroker(1, 0, 100);
+        cluster.startBrokers(2, 3);
+        cluster.waitUntil(() -> getState().isEpochStarted());
+        assertThat(getState().isr()).containsExactly(new BrokerIncarnation(1, 2), new BrokerIncarnation(2, 1));
+        cluster.killBrokers(1);
+        cluster.getBroker(1).wipeDisk();
+        cluster.startBrokers(1);
+        assertStaysOffline();
+    }
+
+    @Test
+    void ordersIsrSoThatNewLeaderKeepsCrediblePair() {
+        cluster.brokers.values().forEach(broker -> broker.changesIsr = false);
+        cluster.cutPower(1, 2, 3);
+        cluster.getBroker(2).wipeDisk();
+        restartBroker(1, 0, 100);
+        restartBroker(3, 0, 100);
+        cluster.startBrokers(2);
+        cluster.waitUntil(() -> getState().isEpochStarted());
+        assertThat(cluster.listIsrIds(partitionId)).containsExactly(1, 3);
+    }
+
+    @Test
+    void electsSilentMemberThatReturnsInItsIncarnation() {
+        cluster.getBroker(2).node.pause();
+        cluster.cutPower(1, 3);
+        cluster.waitUntil(() -> getState().leader() == null);
+        restartBroker(1, 0, 150);
+        cluster.getBroker(2).node.resume();
+        waitForLeader(2);
+        assertThat(getState().lastRecoveryEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void completesElectionAcrossControllerFailover() {
+        cluster.cutPower(1, 2, 3);
+        restartBroker(1, 0, 100);
+        restartBroker(2, 0, 102);
+        cluster.runForMs(500);
+        cluster.failOverController();
+        assertThat(waitForLeader(2)).isLessThan(2_600);
+    }
+
+    @Test
+    void r9ForcesElectionOnlyOnLeaderlessPartition() {
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.ELECTION_NOT_NEEDED);
+        cluster.cutPower(1, 2, 3);
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);
+        cluster.getBroker(1).wipeDisk();
+        cluster.getBroker(2).damagedPartitions = List.of(partitionId);
+        cluster.startBrokers(1);
+        restartBroker(2, 0, 40);
+        assertStaysOffline();
+        assertThat(forceElection(3)).isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);
+        assertThat(forceElection(4)).isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(2);
+        assertThat(getState().lastForcedEpoch()).isEqualTo(getState().epoch());
+    }
+
+    private PartitionState getState() {
+        return cluster.getPartition(partitionId);
+    }
+
+    private void removeCFromIsr() {
+        cluster.killBrokers(3);
+        cluster.waitUntil(() -> getState().isr().size() == 2);
+    }
+
+    private void restartBroker(int brokerId, int epoch, long offset) {
+        cluster.getBroker(brokerId).positions.put(partitionId, new LogPosition(epoch, offset));
+        cluster.startBrokers(brokerId);
+    }
+
+    private long waitForLeader(int expectedId) {
+        long elapsedMs = cluster.waitUntil(() -> getState().leader() != null);
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(expectedId);
+        return elapsedMs;
+    }
+
+    private void assertStaysOffline() {
+        assertThat(cluster.simulation.tryRunUntil(() -> getState().leader() != null, 10_000))
+                .isFalse();
+    }
+
+    private void declareLost(int brokerId) {
+        assertThat(cluster.getError(new ControllerRequest.DeclareLost(new BrokerIncarnation(brokerId, 1))))
+                .isEqualTo(ControllerError.NONE);
+    }
+
+    private ControllerError forceElection(int brokerId) {
+        return cluster.getError(new ControllerRequest.ForceElection(partitionId, brokerId));
+    }
+
+    private ControllerReply.RecoveryStatus describeRecovery() {
+        return ((ControllerReply.ControllerStatus) cluster.sendRequest(new ControllerRequest.DescribeControllers()))
+                .recoveries().stream()
+                        .filter(recovery -> recovery.partitionId().equals(partitionId))
+                        .findFirst()
+                        .orElseThrow();
+    }
+}

@@ -1,0 +1,60 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.LogEntry;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.testkit.InMemoryMetrics;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The cost of a broker failure at 444 partitions per broker. {@code -Dcontroller.brokers} sets the cluster's size. */
+class ScaleTest {
+    private static final int BROKER_COUNT = Integer.getInteger("controller.brokers", 30);
+    private static final int PARTITIONS_PER_BROKER = 444;
+
+    @Test
+    void changesOnlyTheFailedBrokersPartitionsAndRestoresFromSnapshot() {
+        WriteBatch setup = new WriteBatch(new ControllerState());
+        for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
+            ReplicaPlacerTest.addBroker(setup, brokerId, "rack" + brokerId % 3, "host" + brokerId, true);
+        }
+        measureStep(
+                "create topics",
+                () -> ReplicaPlacerTest.createTopics(setup, BROKER_COUNT / 10, 10 * PARTITIONS_PER_BROKER));
+        ControllerState state = setup.getState();
+        LeaderElections elections = new LeaderElections(new InMemoryMetrics(), _ -> false);
+        for (int brokerId = 0; brokerId < 5; brokerId++) {
+            WriteBatch batch = new WriteBatch(state);
+            BrokerState broker = batch.getBroker(brokerId);
+            ByteBuffer entry = measureStep("fail one broker", () -> {
+                batch.changeImage(new MetadataRecord.PutBroker(
+                        new BrokerState(broker.identity(), broker.profile(), false, false)));
+                elections.reconcileBroker(batch, broker.identity().brokerId());
+                return new LogEntry(0, batch.getRecords()).encodeEntry();
+            });
+            assertThat(batch.getRecords()).hasSize(1 + PARTITIONS_PER_BROKER);
+            assertThat(batch.getWorkCount()).isLessThan(4 * PARTITIONS_PER_BROKER);
+            assertThat(entry.remaining()).isLessThan(64 * PARTITIONS_PER_BROKER);
+        }
+        ByteBuffer snapshot =
+                measureStep("encode snapshot", () -> state.createSnapshot().encodeEntry());
+        System.out.println("snapshot: " + snapshot.remaining() + " bytes");
+        ControllerState restored =
+                measureStep("restore snapshot", () -> ControllerState.restoreFrom(LogEntry.decodeEntry(snapshot)));
+        assertThat(restored.createSnapshot().encodeEntry().equals(snapshot)).isTrue();
+        assertThat(restored.getPartitionIndex().equals(state.getPartitionIndex()))
+                .isTrue();
+        measureStep("list the image's records", () -> state.getImage().toRecords());
+    }
+
+    private static <T> T measureStep(String name, Supplier<T> step) {
+        long startNanos = System.nanoTime();
+        T result = step.get();
+        System.out.println(name + ": " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+        return result;
+    }
+}

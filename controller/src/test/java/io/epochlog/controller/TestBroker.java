@@ -1,0 +1,155 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.client.BrokerDiskStatus;
+import io.epochlog.controller.client.ControllerClient;
+import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * A broker without logs: the production client, a disk described by fields, and the proposals that replicas send. Its
+ * followers are always caught up.
+ */
+final class TestBroker implements BrokerDiskStatus {
+    private static final long RESEND_INTERVAL_MS = 250;
+
+    final SimulatedNode node;
+    final int brokerId;
+    final Map<PartitionId, LogPosition> positions = new HashMap<>();
+    final List<MetadataUpdate> updates = new ArrayList<>();
+    ControllerClient client;
+    UUID clusterId;
+    UUID directoryId;
+    WalPosition walPosition = new WalPosition(0, 0);
+    long metadataIndex;
+    long walStallMs;
+    List<PartitionId> damagedPartitions = List.of();
+    boolean startsEpochs = true;
+    boolean changesIsr = true;
+
+    private final TestCluster cluster;
+
+    TestBroker(TestCluster cluster, int machineId) {
+        this.cluster = cluster;
+        node = cluster.simulation.getNode(machineId);
+        brokerId = machineId % AliasedNetwork.DUPLICATE_OFFSET;
+        wipeDisk();
+    }
+
+    void startProcess() {
+        NodeRuntime runtime = TestCluster.startRuntime(node);
+        Endpoint endpoint = new Endpoint("localhost", node.getNodeId());
+        client = new ControllerClient(
+                runtime,
+                cluster.voters,
+                new BrokerProfile(endpoint, endpoint, "", "host" + node.getNodeId()),
+                ControllerClientSettings.DEFAULTS,
+                this);
+        updates.clear();
+        client.addMetadataListener(update -> {
+            if (update.image().getIndex() < metadataIndex) {
+                throw new IllegalStateException("index=" + update.image().getIndex() + " is below " + metadataIndex);
+            }
+            metadataIndex = update.image().getIndex();
+            updates.add(update);
+            sendProposals();
+        });
+        runtime.loop().repeatEveryMs(RESEND_INTERVAL_MS, this::sendProposals);
+        registerIncarnation();
+    }
+
+    void registerIncarnation() {
+        client.register(
+                new DiskReport(clusterId, directoryId, walPosition, metadataIndex, false, damagedPartitions), () -> {
+                    clusterId = client.getImage().getClusterId();
+                    walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);
+                    damagedPartitions = List.of();
+                    sendProposals();
+                });
+    }
+
+    void wipeDisk() {
+        directoryId = new UUID(cluster.simulation.getRandom().nextLong(), 0);
+        clusterId = null;
+        walPosition = new WalPosition(0, 0);
+        metadataIndex = 0;
+        positions.clear();
+    }
+
+    BrokerIncarnation getIdentity() {
+        return client.getIdentity();
+    }
+
+    @Override
+    public WalPosition getDurableWalPosition() {
+        return walPosition;
+    }
+
+    @Override
+    public long getWalStallMs() {
+        return walStallMs;
+    }
+
+    private void sendProposals() {
+        if (getIdentity() == null) {
+            return;
+        }
+        List<PartitionProposal> proposals = new ArrayList<>();
+        TestCluster.listPartitions(client.getImage()).forEach((partitionId, state) -> {
+            LogPosition position = positions.getOrDefault(partitionId, LogPosition.EMPTY);
+            if (state.leader() == null && state.replicas().contains(brokerId)) {
+                proposals.add(new PartitionProposal.ReportPosition(partitionId, state.epoch(), position));
+            } else if (getIdentity().equals(state.leader()) && !state.isEpochStarted() && startsEpochs) {
+                LineageEntry start = new LineageEntry(state.epoch(), position.offset(), position.epoch());
+                proposals.add(new PartitionProposal.StartEpoch(
+                        partitionId, state.version(), start, buildIsr(state, state.isr())));
+            } else if (getIdentity().equals(state.leader()) && state.isEpochStarted() && changesIsr) {
+                List<BrokerIncarnation> isr = buildIsr(state, listDesiredMembers(state));
+                if (!Set.copyOf(isr).equals(Set.copyOf(state.isr()))) {
+                    proposals.add(new PartitionProposal.ChangeIsr(partitionId, state.epoch(), state.version(), isr));
+                }
+            }
+        });
+        client.sendProposals(proposals);
+    }
+
+    private List<BrokerIncarnation> listDesiredMembers(PartitionState state) {
+        List<BrokerIncarnation> targets =
+                LeaderElections.listLiveIncarnations(client.getImage(), state.targetReplicas());
+        return targets.contains(getIdentity())
+                        && targets.size() == state.targetReplicas().size()
+                        && state.isr().containsAll(targets)
+                ? targets
+                : LeaderElections.listLiveIncarnations(client.getImage(), state.replicas());
+    }
+
+    private List<BrokerIncarnation> buildIsr(PartitionState state, List<BrokerIncarnation> members) {
+        Set<BrokerIncarnation> isr = new LinkedHashSet<>(List.of(getIdentity()));
+        members.stream().filter(client.getImage()::isLive).forEach(isr::add);
+        if (isr.size() < 2) {
+            isr.add(state.isr().stream()
+                    .filter(member -> member.brokerId() != brokerId)
+                    .findFirst()
+                    .orElseThrow());
+        }
+        return List.copyOf(isr);
+    }
+}

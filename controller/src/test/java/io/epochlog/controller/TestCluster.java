@@ -1,0 +1,214 @@
+package io.epochlog.controller;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.raft.RaftSettings;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.Simulation;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+
+/** Three production controllers and {@link TestBroker}s numbered from 1, on a simulated network. */
+final class TestCluster {
+    static final List<Integer> CONTROLLER_IDS = List.of(9001, 9002, 9003);
+    static final long TIMEOUT_MS = 20_000;
+
+    /** Leadership stays where an election put it. */
+    static final ControllerSettings WITHOUT_BALANCING =
+            ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 0, 0));
+
+    final Simulation simulation;
+    final Map<Integer, Endpoint> voters = new TreeMap<>();
+    final Map<Integer, ControllerNode> controllers = new TreeMap<>();
+    final Map<Integer, TestBroker> brokers = new TreeMap<>();
+    private final ControllerSettings settings;
+    private MetadataImage latestImage = MetadataImage.EMPTY;
+
+    TestCluster(int brokerCount) {
+        this(1, brokerCount, WITHOUT_BALANCING);
+    }
+
+    TestCluster(long seed, int brokerCount, ControllerSettings settings) {
+        this.settings = settings;
+        simulation = new Simulation(seed);
+        CONTROLLER_IDS.forEach(controllerId -> voters.put(controllerId, new Endpoint("localhost", controllerId)));
+        CONTROLLER_IDS.forEach(this::startController);
+        for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
+            getBroker(brokerId).startProcess();
+        }
+        waitUntil(() -> brokers.values().stream().allMatch(broker -> broker.getIdentity() != null));
+        runForMs(2_000);
+    }
+
+    static NodeRuntime startRuntime(SimulatedNode node) {
+        NodeRuntime runtime = node.start();
+        return new NodeRuntime(
+                node.getNodeId() % AliasedNetwork.DUPLICATE_OFFSET,
+                runtime.loop(),
+                runtime.threads(),
+                runtime.disk(),
+                new AliasedNetwork(runtime.network()),
+                runtime.random(),
+                runtime.metrics());
+    }
+
+    static Map<PartitionId, PartitionState> listPartitions(MetadataImage image) {
+        Map<PartitionId, PartitionState> partitions = new LinkedHashMap<>();
+        for (Topic topic : image.getTopics()) {
+            int index = 0;
+            for (PartitionState state : topic.partitions()) {
+                partitions.put(new PartitionId(topic.id(), index++), state);
+            }
+        }
+        return partitions;
+    }
+
+    void startController(int controllerId) {
+        controllers.put(
+                controllerId,
+                ControllerNode.start(
+                        startRuntime(simulation.getNode(controllerId)),
+                        voters,
+                        settings,
+                        RaftSettings.DEFAULTS.withSnapshotIntervalEntries(16)));
+    }
+
+    TestBroker getBroker(int machineId) {
+        return brokers.computeIfAbsent(machineId, id -> new TestBroker(this, id));
+    }
+
+    /** Returns -1 if no running controller is active. */
+    int getActiveId() {
+        return CONTROLLER_IDS.stream()
+                .filter(id -> simulation.getNode(id).isRunning()
+                        && controllers.get(id).isActive())
+                .findFirst()
+                .orElse(-1);
+    }
+
+    /** Returns the newest image that any controller has had. */
+    MetadataImage getImage() {
+        for (ControllerNode controller : controllers.values()) {
+            latestImage =
+                    controller.getImage().getIndex() > latestImage.getIndex() ? controller.getImage() : latestImage;
+        }
+        return latestImage;
+    }
+
+    PartitionState getPartition(PartitionId partitionId) {
+        return getImage().findPartition(partitionId);
+    }
+
+    /** Returns -1 for a leaderless partition. */
+    int getLeaderId(PartitionId partitionId) {
+        BrokerIncarnation leader = getPartition(partitionId).leader();
+        return leader == null ? -1 : leader.brokerId();
+    }
+
+    List<Integer> listIsrIds(PartitionId partitionId) {
+        return getPartition(partitionId).isr().stream()
+                .map(BrokerIncarnation::brokerId)
+                .sorted()
+                .toList();
+    }
+
+    boolean isLive(int brokerId) {
+        return getImage().findBroker(brokerId).live();
+    }
+
+    long getControllerCount(String metricName) {
+        return CONTROLLER_IDS.stream()
+                .mapToLong(id -> simulation.getNode(id).getMetrics().getCount(metricName))
+                .sum();
+    }
+
+    /** Returns the elapsed time. */
+    long waitUntil(BooleanSupplier condition) {
+        long startMs = simulation.getNowMs();
+        simulation.runUntil(condition, TIMEOUT_MS);
+        return simulation.getNowMs() - startMs;
+    }
+
+    void runForMs(long durationMs) {
+        simulation.runForMs(durationMs);
+    }
+
+    /** Sends {@code request} from the last running broker. */
+    ControllerReply sendRequest(ControllerRequest request) {
+        AtomicReference<ControllerReply> reply = new AtomicReference<>();
+        brokers.values().stream()
+                .filter(broker -> broker.node.isRunning() && !broker.node.isPaused())
+                .toList()
+                .getLast()
+                .client
+                .sendRequest(request, TIMEOUT_MS / 2, reply::set);
+        waitUntil(() -> reply.get() != null);
+        return reply.get();
+    }
+
+    ControllerError getError(ControllerRequest request) {
+        return sendRequest(request) instanceof ControllerReply.Failure failure ? failure.error() : ControllerError.NONE;
+    }
+
+    UUID createTopic(String name, int partitionCount) {
+        return createTopic(new ControllerRequest.CreateTopic(
+                createTopicId(), name, partitionCount, -1, List.of(), Map.of(), false));
+    }
+
+    PartitionId createPartition(Integer... replicas) {
+        UUID topicId = createTopicId();
+        return new PartitionId(
+                createTopic(new ControllerRequest.CreateTopic(
+                        topicId, topicId.toString(), -1, -1, List.of(List.of(replicas)), Map.of(), false)),
+                0);
+    }
+
+    UUID createTopicId() {
+        return new UUID(simulation.getRandom().nextLong(), 0);
+    }
+
+    void killBrokers(int... brokerIds) {
+        Arrays.stream(brokerIds).forEach(brokerId -> getBroker(brokerId).node.kill());
+        waitUntil(() -> Arrays.stream(brokerIds).noneMatch(this::isLive));
+    }
+
+    /** Stops the brokers at one instant, so that none of them changes an ISR afterwards. */
+    void cutPower(int... brokerIds) {
+        Arrays.stream(brokerIds).forEach(brokerId -> getBroker(brokerId).node.losePower());
+        waitUntil(() -> Arrays.stream(brokerIds).noneMatch(this::isLive));
+    }
+
+    void startBrokers(int... brokerIds) {
+        Arrays.stream(brokerIds).forEach(brokerId -> getBroker(brokerId).startProcess());
+        waitUntil(() -> Arrays.stream(brokerIds)
+                .allMatch(brokerId -> getBroker(brokerId).getIdentity() != null));
+    }
+
+    void failOverController() {
+        int controllerId = getActiveId();
+        simulation.getNode(controllerId).kill();
+        waitUntil(() -> getActiveId() >= 0);
+        startController(controllerId);
+        waitUntil(() -> controllers.get(controllerId).isCaughtUp() && getActiveId() >= 0);
+    }
+
+    private UUID createTopic(ControllerRequest.CreateTopic request) {
+        UUID topicId = ((ControllerReply.TopicCreated) sendRequest(request)).topicId();
+        runForMs(200);
+        return topicId;
+    }
+}
