@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
         synopsisSubcommandLabel = "COMMAND",
         versionProvider = EpochlogCommand.VersionProvider.class,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             TopicCommand.class,
@@ -23,6 +24,7 @@ import picocli.CommandLine.Option;
             BrokerCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
+            LogDumpCommand.LogCommand.class,
         })
 final class EpochlogCommand {
     @Option(

@@ -3,6 +3,7 @@ package io.epochlog.cli;
 import io.epochlog.bench.BenchException;
 import io.epochlog.launcher.JvmShutdown;
 import io.epochlog.launcher.LauncherException;
+import io.epochlog.runtime.OperatorException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -51,7 +52,8 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
             return describeFailure(cause);
         }
         return switch (failure) {
-            case CommandException _, BenchException _, LauncherException _ -> String.valueOf(failure.getMessage());
+            case CommandException _, LauncherException _, OperatorException _, BenchException _ ->
+                String.valueOf(failure.getMessage());
             case TimeoutException _ -> "the cluster did not answer in time (see --timeout): " + failure.getMessage();
             case KafkaException _ ->
                 Objects.requireNonNullElse(
@@ -59,7 +61,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
                         + (cause == null ? "" : ": " + cause.getMessage());
             case NoSuchFileException e -> e.getFile() + " does not exist";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
-            case IOException _ -> failure.toString();
+            case IOException _ -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
             default -> formatStackTrace(failure);
         };
     }

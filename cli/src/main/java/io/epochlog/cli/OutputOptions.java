@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -35,11 +36,11 @@ public final class OutputOptions {
     }
 
     /** Returns {@code value} as one line of JSON. */
-    public static String formatJson(Object value) {
+    public static String formatJson(@Nullable Object value) {
         try {
             return Json.MAPPER.writeValueAsString(value);
         } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException("cannot serialize " + value.getClass(), e);
+            throw new IllegalArgumentException("cannot serialize " + value, e);
         }
     }
 }

@@ -55,13 +55,15 @@ final class TopicCommand {
             @Nullable Long startOffset,
             @Nullable Long endOffset) {}
 
-    record TopicDetails(String name, String id, Map<String, String> settings, List<PartitionDetails> partitions) {
+    /** {@code uuid} is {@code id} in the notation of file names and broker logs. */
+    record TopicDetails(
+            String name, String id, String uuid, Map<String, String> settings, List<PartitionDetails> partitions) {
         String formatText() {
             Table table = new Table("PARTITION", "LEADER", "REPLICAS", "ISR", "START-OFFSET", "END-OFFSET");
             partitions.forEach(row -> table.addRow(
                     row.partition(), row.leader(), row.replicas(), row.isr(), row.startOffset(), row.endOffset()));
-            return "Topic: %s%nID: %s%nSettings: %s%n%n%s"
-                    .formatted(name, id, Table.formatCell(settings.entrySet()), table);
+            return "Topic: %s%nID: %s (%s)%nSettings: %s%n%n%s"
+                    .formatted(name, id, uuid, Table.formatCell(settings.entrySet()), table);
         }
     }
 
@@ -160,7 +162,12 @@ final class TopicCommand {
                         startOffsets.get(partition),
                         endOffsets.get(partition)));
             }
-            TopicDetails details = new TopicDetails(name, topic.topicId().toString(), fetchSettings(admin), partitions);
+            TopicDetails details = new TopicDetails(
+                    name,
+                    topic.topicId().toString(),
+                    TopicQueries.convertToUuid(topic.topicId()).toString(),
+                    fetchSettings(admin),
+                    partitions);
             output.print(details, details::formatText);
         }
 

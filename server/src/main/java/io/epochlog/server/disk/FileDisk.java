@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /** A data directory on the real file system, locked against other processes until {@link #close}. Thread-safe. */
 public final class FileDisk implements Disk, Closeable {
-    private static final String LOCK_FILE = ".lock";
+    public static final String LOCK_FILE = ".lock";
     private static final OpenOption DIRECT = loadDirectOption();
 
     private final Path root;

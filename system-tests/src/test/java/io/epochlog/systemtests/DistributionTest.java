@@ -1,0 +1,115 @@
+package io.epochlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.launcher.Installation;
+import io.epochlog.launcher.Polling;
+import io.epochlog.systemtests.fixture.CommandResult;
+import io.epochlog.systemtests.fixture.StockClients;
+import io.epochlog.systemtests.fixture.TestProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The packaged archive, unpacked elsewhere and run through a symbolic link. */
+class DistributionTest {
+    private static final String VERSION = System.getProperty("epochlog.version");
+
+    @TempDir
+    Path directory;
+
+    private Path executable;
+    private Path demoDirectory;
+
+    @BeforeEach
+    void unpackArchive() throws IOException {
+        Path installDirectory = Files.createDirectory(directory.resolve("install directory"));
+        Path archive = Installation.getHomeDirectory().resolve("target/epochlog-" + VERSION + ".tar.gz");
+        new TestProcess("tar", "-xzf", archive.toString(), "-C", installDirectory.toString())
+                .run()
+                .assertSuccess();
+        executable = Files.createSymbolicLink(
+                directory.resolve("epochlog"), installDirectory.resolve("epochlog-" + VERSION + "/bin/epochlog"));
+        demoDirectory = Files.createDirectory(directory.resolve("demo"));
+    }
+
+    @Test
+    void demoPassesAndCleansUp() {
+        CommandResult result =
+                createCommand("demo", "--temporary-directory", "demo").run().assertSuccess();
+        assertThat(result.output()).contains("Longest stall", "PASSED");
+        assertThat(demoDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void terminatedDemoCleansUp() {
+        try (TestProcess demo =
+                createCommand("demo", "--temporary-directory", "demo").start()) {
+            demo.waitForOutput("Cluster is ready");
+            List<ProcessHandle> nodes = demo.getProcess().children().toList();
+            assertThat(nodes).hasSizeGreaterThanOrEqualTo(6);
+            demo.getProcess().destroy();
+            assertThat(demo.waitForExit().errorOutput()).doesNotContain("\tat ");
+            assertThat(Polling.waitUntil(
+                            StockClients.TIMEOUT,
+                            () -> nodes.stream()
+                                    .allMatch(node -> node.info().command().isEmpty())))
+                    .isTrue();
+            assertThat(demoDirectory).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void nodesExitWithKilledDemo() {
+        try (TestProcess demo =
+                createCommand("demo", "--temporary-directory", "demo").start()) {
+            demo.waitForOutput("Cluster is ready");
+            List<ProcessHandle> nodes = demo.getProcess().children().toList();
+            assertThat(nodes)
+                    .hasSizeGreaterThanOrEqualTo(6)
+                    .allMatch(node -> node.info().command().isPresent());
+            demo.getProcess().destroyForcibly();
+            assertThat(Polling.waitUntil(
+                            StockClients.TIMEOUT,
+                            () -> nodes.stream()
+                                    .allMatch(node -> node.info().command().isEmpty())))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void findsJdk25BesideOlderOneOrExplainsHowToInstallIt() throws IOException {
+        Path olderJdk = Files.createDirectories(directory.resolve("jdks/jdk-17"));
+        Files.writeString(olderJdk.resolve("release"), "JAVA_VERSION=\"17.0.15\"\n");
+        Files.createSymbolicLink(Files.createDirectory(olderJdk.resolve("bin")).resolve("java"), Path.of("/bin/false"));
+        // This PATH has the programs that the scripts need, but no java.
+        Path programDirectory = Files.createDirectory(directory.resolve("programs"));
+        new TestProcess(
+                        "sh",
+                        "-c",
+                        "for name in bash cat dirname grep readlink; do ln -s \"$(command -v $name)\" .; done")
+                .setWorkingDirectory(programDirectory)
+                .run()
+                .assertSuccess();
+        TestProcess command = createCommand("--version")
+                .setEnvironment("PATH", programDirectory.toString())
+                .setEnvironment("JAVA_HOME", olderJdk.toString())
+                .setEnvironment("EPOCHLOG_JDK_PATH", olderJdk.getParent().toString());
+
+        command.run().assertFailure("requires JDK 25", "Install");
+
+        Files.createSymbolicLink(olderJdk.resolveSibling("jdk-25"), Path.of(System.getProperty("java.home")));
+        assertThat(command.run().assertSuccess().output()).isEqualTo("epochlog " + VERSION + "\n");
+    }
+
+    private TestProcess createCommand(String... arguments) {
+        return new TestProcess(executable.toString())
+                .addArguments(arguments)
+                .setWorkingDirectory(directory)
+                .setEnvironment("JAVA_HOME", System.getProperty("java.home"));
+    }
+}
