@@ -61,7 +61,7 @@ final class DemoCommand implements Callable<Integer> {
                 Locale.ROOT,
                 """
 
-                Longest stall  %,.0f ms (limit: 5,000 ms)
+                Longest stall  %,.0f ms
                 Verification   PASSED: %,d records acknowledged and read by %d consumer groups;
                                none lost, duplicated, reordered or changed
                 Broker 0       restarted and in sync again
