@@ -4,7 +4,7 @@
 
 The controller's state thread handles broker heartbeats, so it must never wait for a sync. MicroRaft's
 store is synchronous. Controllers must also survive an empty, old or damaged disk (R13); the earlier
-model of that protocol treated peer queries as atomic. All figures below are simulated.
+model of that protocol treated peer queries as atomic. Figures are simulated unless stated.
 
 ## Syncs off the state thread
 
@@ -60,6 +60,21 @@ Each safeguard was removed alone, with 2,000 seeds of `FaultScenario`:
 - **Stale snapshot chunk requests.** MicroRaft answers them in any role and term, and logged an error
   when a restart had taken the snapshot: 34 of 20,000 seeds failed, none of the first 400. They are
   dropped now. MicroRaft logs exceptions instead of throwing them, so the tests fail on any logged error.
+
+## Real processes
+
+Three JVMs with real sockets and files, pinned to the same two cores of a shared machine, appended 1 KB
+every 5 ms. The throwaway driver was not committed. Each range covers four faults, and the state hashes
+of the voters agreed throughout.
+
+| Load | Elections in 40 s without faults | Leader killed | Leader stopped (SIGSTOP) |
+|---|---|---|---|
+| None | not measured | 109 to 208 ms | 473 to 595 ms |
+| Four busy loops on the same cores | 0 | 346 to 640 ms | 633 to 674 ms |
+| The same, with 32 MiB entries and 50 MiB snapshots | 1 | 381 to 563 ms | 478 to 682 ms |
+
+The simulator's 9 ms after a kill leaves out process teardown and cold code; I did not measure the
+share of each. The election after a restart left the quorum without an active leader for 8 to 101 ms.
 
 ## Other decisions, from MicroRaft's source
 
