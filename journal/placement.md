@@ -1,0 +1,23 @@
+# Placement with a bounded peer set
+
+A broker should share partitions with about 16 others: few enough for large replication batches, and enough to spread a
+failed broker's leaderships. The first two options were rejected by reasoning, not measured.
+
+- **Disjoint groups of 17.** Broker counts that are not multiples of the group size, and added brokers, need regrouping.
+- **Greedy on the actual peer sets.** Once all sets are full, an added broker takes two peers and never a third, because
+  each further one exceeds the bound. It also scans all brokers for each replica.
+- **A ring, chosen.** Racks and hosts alternate along it, and a partition spans at most 8 steps. The span covers all
+  pairs of replicas, not only the leader's, because followers replicate from each other after a failover.
+
+Measured by `ReplicaPlacerTest`, with three replicas:
+
+| Brokers | Racks | Topics x partitions | Preferred leaders | Replicas | Peers |
+|---|---|---|---|---|---|
+| 20 | 1 | 200 x 10 | 100 | 299 to 301 | 16 |
+| 90 | 3 | 90 x 444 | 444 | 1,331 to 1,333 | 12 |
+| 90 | 3 | 2,000 x 3 | 66 to 67 | 199 to 201 | 12 |
+| 90 | 1 | 4 x 10,000 | 444 to 445 | 1,332 to 1,335 | 16 |
+| 1,000 | 5 | 4 x 10,000 | 40 | 119 to 121 | 14 |
+
+Ties between followers are broken at random; a fixed order would repeat the same triples. The ring is computed from the
+current brokers, so after the cluster grows, old and new partitions can have different neighbors.
