@@ -3,6 +3,7 @@ package io.epochlog.server.config;
 import static io.epochlog.server.config.ValueType.createChoice;
 import static io.epochlog.server.config.ValueType.createRange;
 
+import io.epochlog.controller.ControllerSettings;
 import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.KafkaApiSettings;
@@ -83,6 +84,11 @@ public final class Catalog {
             createRange("threads", 0, 64).allowAuto(),
             "auto",
             "Threads for client connections; with 0 the state thread carries them. auto is (cores - 2) / 2, at most 4.");
+    public static final Setting<Long> POLL_INTERVAL_NANOS = define(
+            "network.poll.interval.ns",
+            createRange("nanoseconds", 0, 5_000_000),
+            "500000",
+            "The time between two polls of a busy thread's sockets: saves wake-ups and adds that much latency. 0 disables it.");
     public static final Setting<Long> PEER_CONNECT_TIMEOUT_MS = define(
             "peer.connect.timeout.ms",
             createMillis(100),
@@ -277,12 +283,40 @@ public final class Catalog {
                 "The time between a broker's heartbeats to the active controller.");
         client.expose(
                 "broker.controller.timeout.ms",
-                "silenceTimeoutMs",
+                "controllerTimeoutMs",
                 createMillis(50),
-                "How long the active controller may be silent before a broker tries the others.");
+                "How long a connection to a controller may be silent before a broker replaces it.");
     }
 
     private static void defineControllerSettings() {
+        Section detection = new Section(ControllerSettings.DEFAULTS.failureDetection());
+        detection.expose(
+                "controller.broker.timeout.ms",
+                "sessionTimeoutMs",
+                createMillis(200),
+                "Silence after which a broker counts as failed. A killed process is detected without it.");
+        detection.expose(
+                "controller.disk.stall.timeout.ms",
+                "walStallTimeoutMs",
+                createMillis(200),
+                "How long one sync may take before its broker counts as failed.");
+        Section balance = new Section(ControllerSettings.DEFAULTS.leaderBalance());
+        balance.expose(
+                "controller.leader.return.delay.ms",
+                "delayMs",
+                createMillis(0),
+                "How long a broker must be healthy before leadership returns to it.");
+        balance.expose(
+                "controller.leader.return.partitions",
+                "movesPerBroker",
+                createRange("partitions", 0, 100_000),
+                "Leaderships that return to one broker at a time. 0 disables the return.");
+        new Section(ControllerSettings.DEFAULTS)
+                .expose(
+                        "controller.peer.limit",
+                        "peerLimit",
+                        createRange("brokers", 4, 100_000),
+                        "How many other brokers each broker shares partitions with, where racks and machines allow it.");
         Section raft = new Section(RaftSettings.DEFAULTS);
         raft.expose(
                 "controller.heartbeat.interval.ms",

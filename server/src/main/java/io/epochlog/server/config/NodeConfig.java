@@ -31,12 +31,10 @@ public final class NodeConfig {
     private static final int MAX_AUTO_NETWORK_THREADS = 4;
 
     private final Map<String, String> textsByKey = new TreeMap<>();
-    private final Path baseDirectory;
     private final InetAddress listenAddress;
 
     /** A relative {@code data.directory} starts at {@code baseDirectory}. */
     public NodeConfig(Map<String, String> entries, Path baseDirectory) {
-        this.baseDirectory = baseDirectory;
         entries.forEach((key, text) -> textsByKey.put(Catalog.getSetting(key).key(), text.strip()));
         for (Setting<?> setting : Catalog.getSettings()) {
             String text = textsByKey.getOrDefault(setting.key(), setting.defaultText());
@@ -48,6 +46,9 @@ public final class NodeConfig {
             textsByKey.put(setting.key(), text);
         }
         listenAddress = resolveHost(getValue(Catalog.LISTEN_HOST));
+        textsByKey.put(
+                Catalog.DATA_DIRECTORY.key(),
+                baseDirectory.resolve(getValue(Catalog.DATA_DIRECTORY)).toString());
         checkRole();
         checkListeners();
     }
@@ -73,6 +74,11 @@ public final class NodeConfig {
     /** Returns a module's settings record with the configured values in place of its defaults. */
     public <R extends Record> R applySettings(R defaults) {
         Map<String, Object> replacements = new HashMap<>();
+        for (var component : defaults.getClass().getRecordComponents()) {
+            if (SettingsRecords.readComponent(defaults, component.getName()) instanceof Record nestedDefaults) {
+                replacements.put(component.getName(), applySettings(nestedDefaults));
+            }
+        }
         for (Setting<?> setting : Catalog.getSettings()) {
             var target = setting.target();
             if (target != null && target.getDeclaringRecord().isInstance(defaults)) {
@@ -91,7 +97,7 @@ public final class NodeConfig {
     }
 
     public Path getDataDirectory() {
-        return baseDirectory.resolve(getValue(Catalog.DATA_DIRECTORY));
+        return Path.of(getValue(Catalog.DATA_DIRECTORY));
     }
 
     public InetSocketAddress getKafkaAddress() {

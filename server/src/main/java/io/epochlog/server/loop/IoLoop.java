@@ -5,6 +5,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -26,19 +27,29 @@ public final class IoLoop extends ThreadLoop {
 
     private final NettyLoop nettyLoop;
     private final Transport transport;
+    private final PollPacer pacer;
     private final Thread thread;
 
-    private IoLoop(String threadName, Transport transport, NettyLoop nettyLoop, Consumer<Throwable> failureHandler) {
+    private IoLoop(
+            String threadName,
+            Transport transport,
+            PollPacer pacer,
+            NettyLoop nettyLoop,
+            Consumer<Throwable> failureHandler) {
         super(nettyLoop, failureHandler);
         this.nettyLoop = nettyLoop;
         this.transport = transport;
+        this.pacer = pacer;
         thread = new FastThreadLocalThread(() -> runGuarded(this::runIterations), threadName);
         thread.setDaemon(true);
         nettyLoop.setOwningThread(thread);
     }
 
-    public static IoLoop start(String threadName, Transport transport, Consumer<Throwable> failureHandler) {
-        IoLoop loop = new IoLoop(threadName, transport, new NettyLoop(transport), failureHandler);
+    /** See {@link PollPacer} for {@code pollIntervalNanos}. */
+    public static IoLoop start(
+            String threadName, Transport transport, long pollIntervalNanos, Consumer<Throwable> failureHandler) {
+        IoLoop loop = new IoLoop(
+                threadName, transport, new PollPacer(pollIntervalNanos), new NettyLoop(transport), failureHandler);
         loop.thread.start();
         return loop;
     }
@@ -69,7 +80,7 @@ public final class IoLoop extends ThreadLoop {
 
     private void runIterations() {
         while (!nettyLoop.isTerminated()) {
-            nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
+            int eventCount = nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
             if (nettyLoop.isShuttingDown()) {
                 continue;
             }
@@ -79,6 +90,10 @@ public final class IoLoop extends ThreadLoop {
             }
             for (Runnable task = nettyLoop.flushTasks.poll(); task != null; task = nettyLoop.flushTasks.poll()) {
                 task.run();
+            }
+            long sleepNanos = pacer.computeSleepNanos(getMonotonicNanos(), eventCount);
+            if (sleepNanos > 0 && nettyLoop.lowPriorityTasks.isEmpty()) {
+                LockSupport.parkNanos(sleepNanos);
             }
         }
     }

@@ -27,7 +27,7 @@ public final class Logging {
 
     private Logging() {}
 
-    public static void configureLogging(String levelName) {
+    public static void configureLogging() {
         LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
         context.reset();
         LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
@@ -43,9 +43,13 @@ public final class Logging {
         queue.setNeverBlock(true);
         queue.addAppender(console);
         queue.start();
-
-        Level level = Level.toLevel(levelName);
         context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);
+        setLevel("info");
+    }
+
+    public static void setLevel(String levelName) {
+        LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+        Level level = Level.toLevel(levelName);
         context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(level);
         Level libraryLevel = level.isGreaterOrEqual(Level.INFO) ? Level.WARN : Level.INFO;
         // MicroRaft warns about every routine election.

@@ -1,0 +1,148 @@
+package io.epochlog.server;
+
+import io.epochlog.broker.BrokerNode;
+import io.epochlog.broker.BrokerSettings;
+import io.epochlog.controller.ControllerNode;
+import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.groups.GroupSettings;
+import io.epochlog.kafka.KafkaApiSettings;
+import io.epochlog.raft.RaftSettings;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.server.client.ClientLimits;
+import io.epochlog.server.client.KafkaListener;
+import io.epochlog.server.config.Catalog;
+import io.epochlog.server.config.NodeConfig;
+import io.epochlog.server.disk.FileDisk;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.loop.ThreadLoop;
+import io.epochlog.server.monitoring.MonitoringServer;
+import io.epochlog.server.monitoring.PrometheusMetrics;
+import io.epochlog.server.monitoring.StallMonitor;
+import io.epochlog.server.peer.TcpPeerNetwork;
+import io.epochlog.storage.StorageSettings;
+import java.io.IOException;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds a node from its configuration, on the main thread: first the resources that can be in use, then its role. */
+final class NodeAssembly {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeAssembly.class);
+
+    private final NodeConfig config;
+    private final Consumer<Throwable> failureHandler;
+    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final IoLoop stateLoop;
+    private final NodeRuntime runtime;
+    private final MonitoringServer monitoring;
+
+    /** Binds the peer port before anything registers: a refused connection would make the controller fail the broker. */
+    NodeAssembly(NodeConfig config, Consumer<Throwable> failureHandler) {
+        this.config = config;
+        this.failureHandler = failureHandler;
+        FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
+        stateLoop = startIoLoop("state");
+        TcpPeerNetwork network =
+                new TcpPeerNetwork(config.getNodeId(), stateLoop, config.getValue(Catalog.PEER_CONNECT_TIMEOUT_MS));
+        network.bindPort(config.getPeerAddress());
+        monitoring = MonitoringServer.start(config.getMetricsAddress(), stateLoop, metrics);
+        runtime = new NodeRuntime(
+                config.getNodeId(),
+                stateLoop,
+                threadName -> ThreadLoop.createWorker(threadName, failureHandler),
+                disk,
+                network,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                metrics);
+    }
+
+    void startNode() {
+        LOGGER.info(
+                "Starting {} {}: data.directory={} peer.port={} metrics.port={} network.transport={}",
+                config.getValue(Catalog.NODE_ROLE),
+                config.getNodeId(),
+                config.getDataDirectory(),
+                config.getPeerAddress().getPort(),
+                monitoring.getPort(),
+                stateLoop.getTransport().name().toLowerCase(Locale.ROOT));
+        monitoring.markStarted(config.isBroker() ? startBroker() : startController());
+        StallMonitor.monitorLoop(stateLoop, metrics);
+    }
+
+    private BooleanSupplier startController() {
+        ControllerSettings settings = config.applySettings(ControllerSettings.DEFAULTS);
+        RaftSettings raftSettings = config.applySettings(RaftSettings.DEFAULTS);
+        return callOnStateLoop(() ->
+                ControllerNode.start(runtime, config.getValue(Catalog.CONTROLLERS), settings, raftSettings))
+                ::isCaughtUp;
+    }
+
+    /** Opens the Kafka port after recovery, because a client waits long on a silent broker but not on a refusal. */
+    private BooleanSupplier startBroker() {
+        BrokerSettings settings = new BrokerSettings(
+                config.getValue(Catalog.CONTROLLERS),
+                config.getBrokerProfile(),
+                config.applySettings(StorageSettings.DEFAULTS),
+                config.applySettings(ControllerClientSettings.DEFAULTS),
+                config.applySettings(ReplicationSettings.DEFAULTS),
+                config.applySettings(GroupSettings.DEFAULTS),
+                config.applySettings(KafkaApiSettings.DEFAULTS).withBrokerConfig(config.getEntries()));
+        checkKafkaPortIsFree();
+        BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
+
+        List<IoLoop> networkLoops = new ArrayList<>();
+        int threadCount = config.computeNetworkThreadCount(Runtime.getRuntime().availableProcessors());
+        for (int index = 0; index < threadCount; index++) {
+            networkLoops.add(startIoLoop("network-" + index));
+            StallMonitor.monitorLoop(networkLoops.getLast(), metrics);
+        }
+        int port = new KafkaListener(
+                        stateLoop,
+                        networkLoops,
+                        config.applySettings(ClientLimits.DEFAULTS),
+                        metrics,
+                        broker::openSession)
+                .bindPort(config.getKafkaAddress());
+        LOGGER.info("Listening for clients: kafka.port={} network.threads={}", port, threadCount);
+        return broker::isServing;
+    }
+
+    /** Reports a port in use before the broker has recovered and registered. */
+    private void checkKafkaPortIsFree() {
+        try (Socket probe = new Socket()) {
+            probe.setReuseAddress(true);
+            probe.bind(config.getKafkaAddress());
+        } catch (IOException failure) {
+            throw Sockets.describeBindFailure(config.getKafkaAddress(), "kafka.port", failure);
+        }
+    }
+
+    private IoLoop startIoLoop(String threadName) {
+        return IoLoop.start(
+                threadName, config.selectTransport(), config.getValue(Catalog.POLL_INTERVAL_NANOS), failureHandler);
+    }
+
+    private <T> T callOnStateLoop(Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        stateLoop.execute(() -> {
+            try {
+                result.complete(task.call());
+            } catch (Exception failure) {
+                stateLoop.reportFailure(failure);
+            }
+        });
+        return result.join();
+    }
+}

@@ -1,0 +1,60 @@
+package io.epochlog.server;
+
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.server.config.Catalog;
+import io.epochlog.server.config.NodeConfig;
+import io.epochlog.server.monitoring.Logging;
+import java.lang.ref.Reference;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+
+/** The process of one node. Any failure, on any thread, ends it at once: the node recovers as it does after a crash. */
+public final class ServerMain {
+    private static final int EXIT_INTERNAL_FAILURE = 1;
+    private static final int EXIT_OPERATOR_ERROR = 2;
+
+    private ServerMain() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        if (arguments.length != 1) {
+            haltProcess(new OperatorException("expected one argument: the configuration file"));
+        }
+        runNode(Path.of(arguments[0]));
+    }
+
+    /** Runs the node that {@code configFile} describes, until the process ends. */
+    public static void runNode(Path configFile) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+        try {
+            Logging.configureLogging();
+            NodeConfig config = NodeConfig.readFile(configFile);
+            Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));
+            Runtime.getRuntime().addShutdownHook(new Thread(Logging::stopLogging, "shutdown"));
+            NodeAssembly node = new NodeAssembly(config, ServerMain::haltProcess);
+            node.startNode();
+            try {
+                Thread.currentThread().join();
+            } finally {
+                // The garbage collector would otherwise be free to release the directory lock.
+                Reference.reachabilityFence(node);
+            }
+        } catch (RuntimeException | Error failure) {
+            haltProcess(failure);
+        }
+    }
+
+    /** Does not return, so the failed thread does no further work. Later failures wait for the first. */
+    private static synchronized void haltProcess(Throwable failure) {
+        int exitStatus = failure instanceof OperatorException ? EXIT_OPERATOR_ERROR : EXIT_INTERNAL_FAILURE;
+        try {
+            if (exitStatus == EXIT_INTERNAL_FAILURE) {
+                LoggerFactory.getLogger(ServerMain.class).error("Stopping the process", failure);
+            }
+            Logging.stopLogging();
+            String cause = exitStatus == EXIT_OPERATOR_ERROR ? failure.getMessage() : "stopped by " + failure;
+            System.err.println("epochlog: " + Logging.escapeText(cause));
+        } finally {
+            Runtime.getRuntime().halt(exitStatus);
+        }
+    }
+}

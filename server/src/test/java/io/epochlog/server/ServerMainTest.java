@@ -1,0 +1,109 @@
+package io.epochlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs real processes with the shipped JVM options. */
+@Timeout(120)
+class ServerMainTest {
+    @TempDir
+    Path directory;
+
+    private final List<Process> processes = new ArrayList<>();
+    private final List<ServerSocket> heldPorts = new ArrayList<>();
+
+    @AfterEach
+    void stopProcesses() throws Exception {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
+        for (ServerSocket socket : heldPorts) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void reportsUnknownKeyInOneLine() throws Exception {
+        Process broker = startNode("node.id=1", "controllers=7@127.0.0.1:" + holdPort(), "rak=a");
+
+        assertThat(readOutputAtExit(broker, 2)).singleElement().asString().endsWith("did you mean rack?");
+    }
+
+    @Test
+    void reportsKafkaPortInUseBeforeWritingData() throws Exception {
+        int port = holdPort();
+        Process broker = startBroker(port);
+
+        assertThat(readOutputAtExit(broker, 2).getLast())
+                .startsWith("epochlog: cannot listen on listen.host=127.0.0.1 kafka.port=" + port);
+        assertThat(directory.resolve("data").toFile().list()).containsExactly(".lock");
+    }
+
+    @Test
+    void startsWithoutWarningsAndKeepsItsDirectoryLocked() throws Exception {
+        BufferedReader output = startBroker(findFreePort()).inputReader();
+        String line;
+        do {
+            line = output.readLine();
+            assertThat(line).contains(" INFO ");
+        } while (!line.contains("Listening for clients"));
+
+        assertThat(readOutputAtExit(startBroker(findFreePort()), 2))
+                .containsExactly(
+                        "epochlog: data.directory=" + directory.resolve("data") + " is in use by another process");
+    }
+
+    private Process startBroker(int kafkaPort) throws IOException {
+        return startNode(
+                "node.id=1",
+                "controllers=7@127.0.0.1:" + holdPort(),
+                "kafka.port=" + kafkaPort,
+                "peer.port=" + findFreePort(),
+                "metrics.port=" + findFreePort());
+    }
+
+    private Process startNode(String... lines) throws IOException {
+        Path configFile = Files.writeString(
+                directory.resolve(processes.size() + ".properties"),
+                "data.directory=data\nnode.role=broker\n" + String.join("\n", lines));
+        processes.add(new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "@../config/broker.jvm-options",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ServerMain.class.getName(),
+                        configFile.toString())
+                .redirectErrorStream(true)
+                .start());
+        return processes.getLast();
+    }
+
+    private static List<String> readOutputAtExit(Process process, int expectedStatus) throws InterruptedException {
+        List<String> lines = process.inputReader().lines().toList();
+        assertThat(process.waitFor()).as("exit status after %s", lines).isEqualTo(expectedStatus);
+        return lines;
+    }
+
+    private int holdPort() throws IOException {
+        heldPorts.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+        return heldPorts.getLast().getLocalPort();
+    }
+
+    private int findFreePort() throws IOException {
+        int port = holdPort();
+        heldPorts.removeLast().close();
+        return port;
+    }
+}
