@@ -22,12 +22,12 @@ final class ApiVersionsHandler implements RequestDecoder {
 
     @Override
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
-        if (!ApiKeys.API_VERSIONS.isVersionEnabled(header.requestApiVersion(), false)) {
+        short version = header.requestApiVersion();
+        if (version < 0 || version > ApiKeys.API_VERSIONS.latestVersion(false)) {
             // Every client can parse version 0, and retries with a version from its list.
             return exchange -> exchange.sendResponse(createResponse(Errors.UNSUPPORTED_VERSION), (short) 0);
         }
-        ApiVersionsRequestData request =
-                new ApiVersionsRequestData(new ByteBufferAccessor(body), header.requestApiVersion());
+        ApiVersionsRequestData request = new ApiVersionsRequestData(new ByteBufferAccessor(body), version);
         return exchange ->
                 exchange.sendResponse(createResponse(isMisrouted(request) ? Errors.REBOOTSTRAP_REQUIRED : Errors.NONE));
     }

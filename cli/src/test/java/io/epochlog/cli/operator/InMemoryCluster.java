@@ -1,0 +1,116 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.cli.CommandException;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.storage.EpochEntry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Three brokers that hold one partition, whose batches have three offsets and are one number each. */
+final class InMemoryCluster implements OperatorTransport {
+    static final int OFFSETS_PER_BATCH = 3;
+    private static final int BATCH_BYTES = 100_000;
+    private static final UUID TOPIC_ID = new UUID(1, 1);
+
+    final Map<Integer, Log> logs = new TreeMap<>();
+    final Set<Integer> unreachableBrokerIds = new HashSet<>();
+    Runnable checksumHook = () -> {};
+    int checksumCount;
+
+    static final class Log {
+        final long[] batches = new long[1_000];
+        List<EpochEntry> history = List.of(new EpochEntry(1, 0));
+        long startOffset;
+        long highWatermark = 3_000;
+    }
+
+    InMemoryCluster() {
+        IntStream.rangeClosed(1, 3).forEach(brokerId -> logs.put(brokerId, new Log()));
+    }
+
+    /** A broker's port is its ID. */
+    ClusterView connectView() {
+        return ClusterView.connect(this, List.of(new Endpoint("host", 1), new Endpoint("host", 2)));
+    }
+
+    @Override
+    public OperatorResponse sendRequest(Endpoint broker, OperatorRequest request) {
+        if (unreachableBrokerIds.contains(broker.port())) {
+            throw new CommandException("no answer from broker " + broker.port());
+        }
+        Log log = logs.get(broker.port());
+        List<BrokerIncarnation> members = logs.keySet().stream()
+                .map(brokerId -> new BrokerIncarnation(brokerId, 1))
+                .toList();
+        return switch (request) {
+            case OperatorRequest.DescribeCluster _ ->
+                new OperatorResponse.Cluster(
+                        true,
+                        members.stream().map(InMemoryCluster::describeBroker).toList(),
+                        List.of("events"));
+            case OperatorRequest.DescribeTopic _ ->
+                new OperatorResponse.TopicState(new Topic(
+                        TOPIC_ID,
+                        "events",
+                        TopicConfig.DEFAULTS,
+                        List.of(new PartitionState(
+                                List.of(1, 2, 3),
+                                List.of(),
+                                members.getFirst(),
+                                3,
+                                1,
+                                members.subList(0, 2),
+                                null,
+                                -1,
+                                -1))));
+            case OperatorRequest.DescribeReplicas _ ->
+                new OperatorResponse.Replicas(List.of(new ReplicaState(
+                        new PartitionId(TOPIC_ID, 0),
+                        log.history,
+                        log.startOffset,
+                        log.highWatermark,
+                        3_000,
+                        new LogPosition(log.history.getLast().epoch(), 3_000),
+                        42)));
+            case OperatorRequest.ChecksumRange range -> computeChecksum(log, range);
+            default -> new OperatorResponse.Failure("unexpected request=" + request);
+        };
+    }
+
+    private OperatorResponse computeChecksum(Log log, OperatorRequest.ChecksumRange range) {
+        checksumCount++;
+        checksumHook.run();
+        if (range.startOffset() < log.startOffset || range.endOffset() > log.highWatermark) {
+            return new OperatorResponse.RangeUnavailable(log.startOffset, log.highWatermark);
+        }
+        int index = (int) range.startOffset() / OFFSETS_PER_BATCH;
+        long sizeBytes = 0;
+        long checksum = 0;
+        do {
+            checksum = checksum * 31 + log.batches[index++];
+            sizeBytes += BATCH_BYTES;
+        } while (index * OFFSETS_PER_BATCH < range.endOffset() && sizeBytes < range.maxBytes());
+        return new OperatorResponse.Checksum(index * OFFSETS_PER_BATCH, sizeBytes, checksum);
+    }
+
+    private static BrokerState describeBroker(BrokerIncarnation identity) {
+        Endpoint endpoint = new Endpoint("host", identity.brokerId());
+        return new BrokerState(identity, new BrokerProfile(endpoint, endpoint, "", "machine"), true, false);
+    }
+}

@@ -1,0 +1,187 @@
+package io.epochlog.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.kafka.operator.OperatorProtocol;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.testkit.Simulation;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** A connection that exchanges serialized frames with a broker, and checks their size and order. */
+final class TestClient implements ClientConnection {
+    private static final long TIMEOUT_MS = 40_000;
+
+    private final Simulation simulation;
+    private final EventLoop loop;
+    private final ClientSession session;
+    private final ArrayDeque<RequestHeaderData> expectedHeaders = new ArrayDeque<>();
+    private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
+    private int nextCorrelationId;
+    boolean closed;
+    boolean readingPaused;
+
+    TestClient(Simulation simulation, TestCluster.Broker broker) {
+        this.simulation = simulation;
+        loop = broker.runtime().loop();
+        session = broker.api().openSession(this);
+    }
+
+    static ByteBuffer encodeRequest(ApiMessage request, int version, int correlationId) {
+        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
+        return RequestUtils.serialize(
+                createHeader(apiKey.id, version, correlationId),
+                apiKey.requestHeaderVersion((short) version),
+                request,
+                (short) version);
+    }
+
+    static RequestHeaderData createHeader(short apiKey, int version, int correlationId) {
+        return new RequestHeaderData()
+                .setRequestApiKey(apiKey)
+                .setRequestApiVersion((short) version)
+                .setCorrelationId(correlationId)
+                .setClientId("test");
+    }
+
+    void sendFrame(ByteBuffer frame) {
+        loop.execute(session.decodeRequest(frame));
+    }
+
+    void sendRequest(ApiMessage request) {
+        sendRequest(request, ApiKeys.forId(request.apiKey()).latestVersion(false));
+    }
+
+    void sendRequest(ApiMessage request, int version) {
+        if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
+            expectedHeaders.addLast(createHeader(request.apiKey(), version, nextCorrelationId));
+        }
+        sendFrame(encodeRequest(request, version, nextCorrelationId++));
+    }
+
+    /** Returns the next response from its correlation ID on. */
+    ByteBuffer receiveFrame() {
+        simulation.runUntil(() -> !responses.isEmpty() || closed, TIMEOUT_MS);
+        assertThat(responses).as("responses before the connection closed").isNotEmpty();
+        return responses.removeFirst();
+    }
+
+    <T extends ApiMessage> T receiveResponse(Class<T> type) {
+        ByteBuffer frame = receiveFrame();
+        RequestHeaderData header = expectedHeaders.removeFirst();
+        ApiKeys apiKey = ApiKeys.forId(header.requestApiKey());
+        ByteBufferAccessor reader = new ByteBufferAccessor(frame);
+        assertThat(new ResponseHeaderData(reader, apiKey.responseHeaderVersion(header.requestApiVersion()))
+                        .correlationId())
+                .isEqualTo(header.correlationId());
+        ApiMessage response = apiKey.messageType.newResponse();
+        response.read(reader, header.requestApiVersion());
+        assertThat(frame.remaining()).isZero();
+        return type.cast(response);
+    }
+
+    <T extends ApiMessage> T callApi(ApiMessage request, Class<T> type) {
+        sendRequest(request);
+        return receiveResponse(type);
+    }
+
+    OperatorResponse callOperator(OperatorRequest request) {
+        ByteBuffer header = MessageUtil.toByteBufferAccessor(
+                        createHeader(OperatorProtocol.API_KEY, 0, 77), OperatorProtocol.REQUEST_HEADER_VERSION)
+                .buffer();
+        ByteBuffer body = OperatorProtocol.REQUEST_CODEC.encode(request);
+        sendFrame(ByteBuffer.allocate(header.remaining() + body.remaining())
+                .put(header)
+                .put(body)
+                .flip());
+        ByteBuffer frame = receiveFrame();
+        assertThat(frame.getInt()).isEqualTo(77);
+        return OperatorProtocol.RESPONSE_CODEC.decode(frame);
+    }
+
+    PartitionProduceResponse receiveProduceResult() {
+        return receiveResponse(ProduceResponseData.class)
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst();
+    }
+
+    PartitionProduceResponse produceBatch(Topic topic, int index, MemoryRecords batch) {
+        sendRequest(Requests.createProduce(topic, index, batch));
+        return receiveProduceResult();
+    }
+
+    /** Appends one-record batches with the given sequences, and requires success. */
+    void produceRecords(Topic topic, int index, int firstSequence, int endSequence, int valueBytes) {
+        for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+            assertThat(produceBatch(topic, index, Requests.createBatch(sequence, 1, valueBytes))
+                            .errorCode())
+                    .isZero();
+        }
+    }
+
+    List<FetchResponseData.PartitionData> receiveFetchResults() {
+        return receiveResponse(FetchResponseData.class).responses().getFirst().partitions();
+    }
+
+    FetchResponseData.PartitionData fetchPartition(Topic topic, FetchPartition partition) {
+        sendRequest(Requests.createFetch(topic, partition));
+        return receiveFetchResults().getFirst();
+    }
+
+    int getResponseCount() {
+        return responses.size();
+    }
+
+    void setWritable(boolean writable) {
+        loop.execute(() -> session.handleWritabilityChange(writable));
+    }
+
+    @Override
+    public InetAddress getClientAddress() {
+        return InetAddress.getLoopbackAddress();
+    }
+
+    @Override
+    public void send(ResponseFrame response) {
+        assertThat(closed).isFalse();
+        ByteBuffer frame = ByteBuffer.allocate(response.getSizeBytes());
+        response.writeTo(frame);
+        assertThat(frame.remaining()).isZero();
+        assertThat(frame.flip().getInt()).isEqualTo(response.getSizeBytes() - Integer.BYTES);
+        responses.addLast(frame);
+    }
+
+    @Override
+    public void setReadingPaused(boolean paused) {
+        readingPaused = paused;
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            closed = true;
+            session.handleClose();
+        });
+    }
+}

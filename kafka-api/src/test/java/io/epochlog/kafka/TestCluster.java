@@ -1,0 +1,137 @@
+package io.epochlog.kafka;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.ReplicaManager;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.storage.LogStore;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.StorageListener;
+import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.WalLogStore;
+import io.epochlog.testkit.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** Three brokers with the production storage, replication and Kafka API on simulated disks and links. */
+final class TestCluster {
+    final Simulation simulation = new Simulation(1);
+    final ScriptedController controller = new ScriptedController(simulation);
+    /** Group requests, which the test answers. */
+    final List<Consumer<ApiMessage>> groupCallbacks = new ArrayList<>();
+
+    private final Map<Integer, Broker> brokers = new TreeMap<>();
+
+    record Broker(
+            NodeRuntime runtime,
+            ScriptedController.Channel channel,
+            LogStore store,
+            ReplicaManager replicas,
+            KafkaApi api) {}
+
+    TestCluster() {
+        this(KafkaApiSettings.DEFAULTS);
+    }
+
+    TestCluster(KafkaApiSettings settings) {
+        for (int brokerId = 1; brokerId <= 3; brokerId++) {
+            NodeRuntime runtime = simulation.getNode(brokerId).start();
+            runtime.loop().execute(() -> startBroker(runtime, settings));
+        }
+        simulation.runUntil(
+                () -> brokers.size() == 3
+                        && brokers.values().stream()
+                                .allMatch(broker -> broker.replicas().isServing()),
+                1_000);
+        simulation.runForMs(10);
+    }
+
+    Broker getBroker(int brokerId) {
+        return brokers.get(brokerId);
+    }
+
+    TestClient connectClient(int brokerId) {
+        return new TestClient(simulation, getBroker(brokerId));
+    }
+
+    Topic createTopic(String name, int partitionCount) {
+        return createTopic(name, partitionCount, Map.of());
+    }
+
+    Topic createTopic(String name, int partitionCount, Map<String, String> settings) {
+        Topic topic = controller.createTopic(name, partitionCount, settings);
+        IntStream.range(0, partitionCount).forEach(index -> awaitLeader(topic, index, 1));
+        return topic;
+    }
+
+    void moveLeader(Topic topic, int index, int brokerId) {
+        controller.electLeader(topic, index, brokerId);
+        simulation.runForMs(5);
+        awaitLeader(topic, index, brokerId);
+    }
+
+    PartitionLeader findLeader(Topic topic, int index, int brokerId) {
+        return getBroker(brokerId).replicas().findLeader(new PartitionId(topic.id(), index));
+    }
+
+    PartitionLog findLog(Topic topic, int index, int brokerId) {
+        return getBroker(brokerId).store().findLog(new PartitionId(topic.id(), index));
+    }
+
+    /** Cuts {@code brokerId} off from the other brokers. */
+    void partitionBroker(int brokerId) {
+        brokers.keySet().stream()
+                .filter(otherId -> otherId != brokerId)
+                .forEach(otherId -> simulation.getNetwork().partition(brokerId, otherId));
+    }
+
+    long getCount(int brokerId, String metricName) {
+        return simulation.getNode(brokerId).getMetrics().getCount(metricName);
+    }
+
+    private void awaitLeader(Topic topic, int index, int brokerId) {
+        simulation.runUntil(
+                () -> findLeader(topic, index, brokerId) != null
+                        && findLeader(topic, index, brokerId).isEpochCommitted(),
+                2_000);
+    }
+
+    private void startBroker(NodeRuntime runtime, KafkaApiSettings settings) {
+        LogStore store;
+        try {
+            store = WalLogStore.open(runtime, StorageSettings.TINY);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ScriptedController.Channel channel = controller.registerBroker(runtime);
+        ReplicaManager replicas = new ReplicaManager(runtime, ReplicationSettings.DEFAULTS, channel, store);
+        store.setListener(new StorageListener() {
+            @Override
+            public void handleDurablePosition(PartitionLog log) {
+                replicas.handleDurablePosition(log);
+            }
+
+            @Override
+            public void handleDamage() {
+                throw new AssertionError("brokerId=" + runtime.nodeId() + " reported damage");
+            }
+        });
+        KafkaApi api = new KafkaApi(
+                runtime, settings, channel, replicas, store, (_, _, callback) -> groupCallbacks.add(callback));
+        brokers.put(runtime.nodeId(), new Broker(runtime, channel, store, replicas, api));
+        store.beginIncarnation(
+                controller.image.getClusterId(),
+                1,
+                store.getDiskReport(),
+                () -> runtime.loop().scheduleMs(5, () -> replicas.beginIncarnation(channel.getIdentity())));
+    }
+}
