@@ -1,20 +1,19 @@
 package io.epochlog.broker;
 
-import io.epochlog.metadata.WalPosition;
-import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.replication.LocalReplicas;
-import io.epochlog.replication.ReplicaManager;
-import io.epochlog.runtime.NodeRuntime;
-import io.epochlog.storage.LogStore;
-import java.io.IOException;
-
 import io.epochlog.controller.client.BrokerDiskStatus;
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.groups.GroupCoordinator;
 import io.epochlog.kafka.ClientConnection;
 import io.epochlog.kafka.ClientSession;
 import io.epochlog.kafka.KafkaApi;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.ReplicaManager;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.storage.LogStore;
 import io.epochlog.storage.WalLogStore;
+import java.io.IOException;
 
 /** A whole broker on a {@link NodeRuntime}. The server and the simulator both run this class. */
 public final class BrokerNode {
@@ -26,7 +25,11 @@ public final class BrokerNode {
     private BrokerNode(NodeRuntime runtime, BrokerSettings settings, LogStore store) {
         this.store = store;
         controller = new ControllerClient(
-                runtime, settings.controllers(), settings.profile(), settings.controllerClient(), new DiskStatus(store));
+                runtime,
+                settings.controllers(),
+                settings.profile(),
+                settings.controllerClient(),
+                new DiskStatus(store));
         replicas = new ReplicaManager(runtime, settings.replication(), controller, store);
         GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
         kafkaApi = new KafkaApi(runtime, settings.kafkaApi(), controller, replicas, store, groups);

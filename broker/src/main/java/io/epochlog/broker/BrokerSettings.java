@@ -1,14 +1,13 @@
 package io.epochlog.broker;
 
-import io.epochlog.metadata.BrokerProfile;
-import io.epochlog.replication.ReplicationSettings;
-import io.epochlog.runtime.network.Endpoint;
-import java.util.Map;
-
 import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.KafkaApiSettings;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.StorageSettings;
+import java.util.Map;
 
 /**
  * The settings of every part of a broker.

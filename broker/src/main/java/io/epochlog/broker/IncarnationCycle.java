@@ -1,5 +1,6 @@
 package io.epochlog.broker;
 
+import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.replication.ReplicaManager;
@@ -10,8 +11,6 @@ import java.util.Objects;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.epochlog.controller.client.ControllerClient;
 
 /**
  * R2: takes a broker through a registration at start, and again whenever it finds damage. The order is what makes the
