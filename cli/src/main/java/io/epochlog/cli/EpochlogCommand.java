@@ -4,9 +4,12 @@ import io.epochlog.cli.bench.BenchCommand;
 import io.epochlog.cli.operator.BrokerCommand;
 import io.epochlog.cli.operator.PartitionCommand;
 import java.util.Objects;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The root of the command tree. */
 @Command(
@@ -17,6 +20,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            ServerCommand.class,
             BenchCommand.class,
             TopicCommand.class,
             GroupCommand.class,
@@ -25,6 +29,7 @@ import picocli.CommandLine.Option;
             ProduceCommand.class,
             ConsumeCommand.class,
             LogDumpCommand.LogCommand.class,
+            EpochlogCommand.CompletionCommand.class,
         })
 final class EpochlogCommand {
     @Option(
@@ -36,6 +41,20 @@ final class EpochlogCommand {
 
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
     boolean isVersionRequested;
+
+    @Command(name = "completion", description = "Print a Bash and Zsh completion script: source <(epochlog completion)")
+    static final class CompletionCommand implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Override
+        public void run() {
+            command.commandLine()
+                    .getOut()
+                    .println(AutoComplete.bash(
+                            command.root().name(), command.root().commandLine()));
+        }
+    }
 
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
