@@ -19,6 +19,7 @@ import picocli.CommandLine.Spec;
         versionProvider = EpochlogCommand.VersionProvider.class,
         subcommands = {
             DemoCommand.class,
+            SimulateCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
             BenchCommand.class,

@@ -1,0 +1,106 @@
+package io.epochlog.simulator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Runs a range of seeds in parallel, and counts the seeds that reach each rare branch. */
+public final class Campaign {
+    static final String CONSUMER_DIVERGENCES = "consumer_divergences_total";
+
+    /** From this many seeds on, a campaign that misses a rare branch fails. */
+    public static final long MIN_SEEDS_FOR_COVERAGE = 500;
+
+    private static final List<String> RARE_BRANCHES = List.of(
+            "truncations_total",
+            "multi_round_truncations_total",
+            "committed_truncations_total",
+            "log_snapshot_installs_total",
+            "duplicate_batches_total",
+            "fenced_leaders_total",
+            "lineage_lookups_total",
+            "controller_recovery_elections_total",
+            "controller_forced_elections_total",
+            "controller_disk_losses_total",
+            "controller_rejected_proposals_total",
+            "controller_reassignments_total",
+            "raft_snapshot_installs_total",
+            "storage_damage_detections_total",
+            "storage_quarantines_total",
+            "group_compactions_total",
+            CONSUMER_DIVERGENCES);
+
+    private final AtomicLong nextSeed;
+    private final long lastSeed;
+    private final int maxFailureCount;
+    private final List<SeedResult> failures = new ArrayList<>();
+    private final Map<String, Long> seedCountsByBranch = new TreeMap<>();
+    private long seedCount;
+    private long stepCount;
+
+    private Campaign(long firstSeed, long lastSeed, int maxFailureCount) {
+        nextSeed = new AtomicLong(firstSeed);
+        this.lastSeed = lastSeed;
+        this.maxFailureCount = maxFailureCount;
+    }
+
+    /** Runs the seeds until {@code maxFailureCount} have failed. {@code listener} gets one result at a time. */
+    public static Report runSeeds(
+            long firstSeed, long lastSeed, int threadCount, int maxFailureCount, Consumer<SeedResult> listener)
+            throws InterruptedException {
+        Campaign campaign = new Campaign(firstSeed, lastSeed, maxFailureCount);
+        List<Thread> threads = new ArrayList<>();
+        for (int index = 0; index < threadCount; index++) {
+            threads.add(
+                    Thread.ofPlatform().name("simulator-" + index).daemon().start(() -> campaign.runWorker(listener)));
+        }
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        return campaign.createReport(lastSeed - firstSeed + 1);
+    }
+
+    private void runWorker(Consumer<SeedResult> listener) {
+        long seed = nextSeed.getAndIncrement();
+        while (seed <= lastSeed && recordResult(SeedRun.runSeed(seed), listener)) {
+            seed = nextSeed.getAndIncrement();
+        }
+    }
+
+    /** Returns whether to continue. */
+    private synchronized boolean recordResult(SeedResult result, Consumer<SeedResult> listener) {
+        seedCount++;
+        stepCount += result.stepCount();
+        result.branchCounts().forEach((name, count) -> seedCountsByBranch.merge(name, Math.min(count, 1), Long::sum));
+        if (result.failure() != null) {
+            failures.add(result);
+        }
+        listener.accept(result);
+        return failures.size() < maxFailureCount;
+    }
+
+    private synchronized Report createReport(long requestedSeedCount) {
+        failures.sort(Comparator.comparingLong(SeedResult::seed));
+        List<String> missedBranches = RARE_BRANCHES.stream()
+                .filter(name -> seedCount >= MIN_SEEDS_FOR_COVERAGE && seedCountsByBranch.getOrDefault(name, 0L) == 0)
+                .toList();
+        return new Report(requestedSeedCount, seedCount, stepCount, failures, seedCountsByBranch, missedBranches);
+    }
+
+    /** The outcome of a campaign. {@code seedCountsByBranch} counts the seeds in which each counter was incremented. */
+    public record Report(
+            long requestedSeedCount,
+            long seedCount,
+            long stepCount,
+            List<SeedResult> failures,
+            Map<String, Long> seedCountsByBranch,
+            List<String> missedBranches) {
+        public boolean hasPassed() {
+            return seedCount == requestedSeedCount && failures.isEmpty() && missedBranches.isEmpty();
+        }
+    }
+}

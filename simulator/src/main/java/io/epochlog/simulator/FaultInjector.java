@@ -1,0 +1,263 @@
+package io.epochlog.simulator;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.testkit.SimulatedDisk;
+import io.epochlog.testkit.SimulatedNetwork;
+import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws faults and repairs them after a random time. It stays inside the fault model of docs/guarantees.md: among the
+ * brokers, and among the controllers, one disk at a time loses synced data.
+ */
+final class FaultInjector {
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+    private final Topic topic;
+    private final List<FaultKind> kinds;
+    private final int meanGapMs;
+    private final Map<Integer, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
+    private final int faultyControllerId;
+    private int faultyBrokerId;
+    private boolean latentDamage;
+    private boolean active = true;
+
+    FaultInjector(SimulatedCluster cluster, Topic topic, List<FaultKind> kinds) {
+        this.cluster = cluster;
+        this.topic = topic;
+        this.kinds = kinds;
+        simulation = cluster.getSimulation();
+        network = simulation.getNetwork();
+        random = simulation.getRandom();
+        meanGapMs = pickElement(List.of(150, 400, 900));
+        faultyControllerId = pickElement(SimulatedCluster.CONTROLLER_IDS);
+        faultyBrokerId = pickElement(cluster.getBrokerIds());
+        cluster.addStopListener(nodeId -> repairLater(() -> restartNode(nodeId)));
+        scheduleNextFault();
+    }
+
+    /** Stops injecting, and repairs everything. */
+    void repairAll() {
+        active = false;
+        network.unblockAllLinks();
+        resetDelay();
+        for (int nodeId : cluster.listNodeIds()) {
+            SimulatedNode node = simulation.getNode(nodeId);
+            node.getDisk().clearFaults();
+            node.getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES);
+            node.resume();
+            cluster.startNode(nodeId);
+        }
+    }
+
+    private void scheduleNextFault() {
+        simulation.scheduleMs(random.nextInt(2 * meanGapMs), () -> {
+            if (active) {
+                injectFault(pickElement(kinds));
+                scheduleNextFault();
+            }
+        });
+    }
+
+    private void injectFault(FaultKind kind) {
+        int nodeId = pickVictimId(kind);
+        int peerId = pickElement(
+                cluster.listNodeIds().stream().filter(id -> id != nodeId).toList());
+        SimulatedNode node = simulation.getNode(nodeId);
+        cluster.getTimeline().recordEvent(null, kind + " node=" + nodeId + " peer=" + peerId);
+        switch (kind) {
+            case KILL -> node.kill();
+            case POWER_LOSS -> node.losePower();
+            case MASS_POWER_LOSS ->
+                pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), SimulatedCluster.CONTROLLER_IDS))
+                        .forEach(id -> simulation.getNode(id).losePower());
+            case CRASH_AT_FILE_OPERATION -> node.getDisk().crashAfterOperations(random.nextInt(30));
+            case PAUSE -> {
+                node.pause();
+                repairLater(node::resume);
+            }
+            case SLOW_DISK -> node.stallLoops(pickElement(NodeSettings.DISK_THREAD_PREFIXES), drawDurationMs());
+            case FAILED_FSYNC -> node.getDisk().failNextSync();
+            case FULL_DISK -> {
+                node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + random.nextInt(100_000));
+                repairLater(() -> node.getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+            }
+            case ONE_WAY_PARTITION -> blockLinks(nodeId, List.of(peerId), false);
+            case ISOLATION ->
+                blockLinks(
+                        nodeId,
+                        pickElement(List.of(
+                                cluster.listNodeIds(), cluster.getBrokerIds(), SimulatedCluster.CONTROLLER_IDS)),
+                        random.nextInt(4) > 0);
+            case MESSAGE_LOSS -> loseMessages(nodeId, peerId);
+            case MESSAGE_DELAY -> {
+                network.setDelayNanos(100_000, random.nextLong(5, 150) * 1_000_000);
+                repairLater(this::resetDelay);
+            }
+            case LEADER_CHURN -> churnLeader(pickPartitionId(), random.nextInt(2, 5));
+            case CLOCK_JUMP -> node.shiftWallClock(random.nextLong(-100_000, 100_000));
+            case EMPTIED_DISK -> {
+                node.losePower();
+                node.getDisk().wipe();
+            }
+            case ROLLED_BACK_DISK -> rollBackDisk(node);
+            case BIT_FLIP -> {
+                latentDamage = true;
+                node.getDisk()
+                        .flipRandomBit("")
+                        .ifPresent(path -> cluster.getTimeline().recordEvent(null, "flipped a bit of " + path));
+            }
+            case REASSIGNMENT -> reassignPartition();
+            case FORCED_ELECTION -> forceElection(pickPartitionId());
+        }
+    }
+
+    private int pickVictimId(FaultKind kind) {
+        boolean controller = random.nextInt(4) == 0;
+        if (kind == FaultKind.EMPTIED_DISK || kind == FaultKind.ROLLED_BACK_DISK || kind == FaultKind.BIT_FLIP) {
+            if (!latentDamage && cluster.isHealthy() && random.nextInt(3) == 0) {
+                faultyBrokerId = pickElement(cluster.getBrokerIds());
+            }
+            return controller ? faultyControllerId : faultyBrokerId;
+        }
+        if (!controller) {
+            return pickElement(cluster.getBrokerIds());
+        }
+        int activeId = cluster.findActiveControllerId();
+        return activeId >= 0 && random.nextBoolean() ? activeId : pickElement(SimulatedCluster.CONTROLLER_IDS);
+    }
+
+    private void restartNode(int nodeId) {
+        cluster.startNode(nodeId);
+        if (kinds.contains(FaultKind.CRASH_AT_FILE_OPERATION) && random.nextInt(4) == 0) {
+            simulation.getNode(nodeId).getDisk().crashAfterOperations(random.nextInt(30));
+        }
+    }
+
+    private void blockLinks(int nodeId, List<Integer> peerIds, boolean bothDirections) {
+        for (int peerId : peerIds) {
+            if (peerId != nodeId) {
+                network.blockLink(nodeId, peerId);
+                if (bothDirections) {
+                    network.blockLink(peerId, nodeId);
+                }
+            }
+        }
+        repairLater(() -> peerIds.forEach(peerId -> {
+            network.unblockLink(nodeId, peerId);
+            network.unblockLink(peerId, nodeId);
+        }));
+    }
+
+    private void loseMessages(int nodeId, int peerId) {
+        if (random.nextBoolean()) {
+            network.resetConnections(nodeId, peerId);
+        } else {
+            network.blackholeConnections(nodeId, peerId);
+        }
+    }
+
+    private void churnLeader(PartitionId partitionId, int remainingCount) {
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        if (!active || remainingCount == 0 || state == null || state.leader() == null) {
+            return;
+        }
+        int leaderId = state.leader().brokerId();
+        cluster.getTimeline().recordEvent(partitionId, "cutting off and killing leader=" + leaderId);
+        cluster.getBrokerIds().forEach(peerId -> network.blockLink(leaderId, peerId));
+        simulation.scheduleMs(random.nextInt(100, 500), () -> {
+            if (active) {
+                cluster.getBrokerIds().forEach(peerId -> network.resetConnections(leaderId, peerId));
+                simulation.getNode(leaderId).kill();
+                cluster.getBrokerIds().forEach(peerId -> network.unblockLink(leaderId, peerId));
+                simulation.scheduleMs(random.nextInt(30), () -> churnLeader(partitionId, remainingCount - 1));
+            }
+        });
+    }
+
+    private void rollBackDisk(SimulatedNode node) {
+        SimulatedDisk.Snapshot snapshot = diskSnapshots.get(node.getNodeId());
+        if (snapshot == null || random.nextInt(3) == 0) {
+            diskSnapshots.put(node.getNodeId(), node.getDisk().captureSnapshot());
+        } else {
+            node.losePower();
+            node.getDisk().restoreSnapshot(snapshot);
+        }
+    }
+
+    private void reassignPartition() {
+        List<Integer> brokerIds = new ArrayList<>(cluster.getBrokerIds());
+        Collections.shuffle(brokerIds, random);
+        PartitionId partitionId = pickPartitionId();
+        ControllerRequest request = random.nextInt(4) == 0
+                ? new ControllerRequest.CancelReassignment(partitionId)
+                : new ControllerRequest.Reassign(partitionId, List.copyOf(brokerIds.subList(0, 3)));
+        cluster.sendRequest(
+                pickElement(brokerIds),
+                request,
+                reply -> cluster.getTimeline().recordEvent(partitionId, request + ": " + reply));
+    }
+
+    private void forceElection(PartitionId partitionId) {
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        if (state == null) {
+            return;
+        }
+        int survivorId = pickElement(state.replicas());
+        cluster.getBrokerIds().forEach(peerId -> network.partition(survivorId, peerId));
+        simulation.scheduleMs(random.nextInt(1_000, 2_000), () -> {
+            if (active) {
+                state.replicas().stream()
+                        .filter(id -> id != survivorId)
+                        .forEach(id -> simulation.getNode(id).kill());
+                network.unblockAllLinks();
+                simulation.scheduleMs(
+                        random.nextInt(20, 300),
+                        () -> cluster.sendRequest(
+                                survivorId,
+                                new ControllerRequest.ForceElection(
+                                        partitionId, random.nextBoolean() ? survivorId : -1),
+                                reply -> cluster.getTimeline()
+                                        .recordEvent(
+                                                partitionId,
+                                                "forced election of broker=" + survivorId + ": " + reply)));
+            }
+        });
+    }
+
+    private void resetDelay() {
+        network.setDelayNanos(50_000, 1_000_000);
+    }
+
+    private void repairLater(Runnable repair) {
+        simulation.scheduleMs(drawDurationMs(), () -> {
+            if (active) {
+                repair.run();
+            }
+        });
+    }
+
+    /** Draws durations on both sides of the one-second timeouts. */
+    private long drawDurationMs() {
+        return random.nextInt(pickElement(List.of(100, 1_200, 3_000)));
+    }
+
+    private PartitionId pickPartitionId() {
+        return new PartitionId(topic.id(), random.nextInt(topic.partitions().size()));
+    }
+
+    private <T> T pickElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

@@ -1,0 +1,29 @@
+package io.epochlog.simulator;
+
+/** The faults that a run can draw. Each run enables a random subset, so that rare combinations occur densely. */
+enum FaultKind {
+    KILL,
+    POWER_LOSS,
+    /** All nodes, or all brokers, or all controllers at once. */
+    MASS_POWER_LOSS,
+    /** A crash at one of the next file operations, also during the recovery that follows. */
+    CRASH_AT_FILE_OPERATION,
+    PAUSE,
+    SLOW_DISK,
+    FAILED_FSYNC,
+    FULL_DISK,
+    ONE_WAY_PARTITION,
+    ISOLATION,
+    /** Resets connections or makes them silent, losing what is in flight. */
+    MESSAGE_LOSS,
+    MESSAGE_DELAY,
+    /** F2: successive leaders are cut off from their followers and then die, leaving tails of several epochs. */
+    LEADER_CHURN,
+    CLOCK_JUMP,
+    EMPTIED_DISK,
+    ROLLED_BACK_DISK,
+    BIT_FLIP,
+    REASSIGNMENT,
+    /** Stops both members of an ISR and forces the election of the replica that is behind. This loses data. */
+    FORCED_ELECTION
+}

@@ -1,0 +1,81 @@
+package io.epochlog.simulator;
+
+import io.epochlog.broker.BrokerSettings;
+import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.groups.GroupSettings;
+import io.epochlog.kafka.KafkaApiSettings;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.raft.RaftSettings;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.storage.StorageSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** Settings of simulated nodes: production timeouts, with sizes so small that a short run passes every size limit. */
+public record NodeSettings(
+        StorageSettings storage,
+        ReplicationSettings replication,
+        KafkaApiSettings kafkaApi,
+        ControllerSettings controller,
+        RaftSettings raft) {
+    static final long DISK_CAPACITY_BYTES = 64 << 20;
+
+    static final List<String> DISK_THREAD_PREFIXES =
+            List.of("wal", "segment-writer", "segment-reader", "storage", "raft", "groups");
+
+    /** For scenarios: leadership stays where it is, so that only the scenario moves it. */
+    public static final NodeSettings FIXED_LEADERS = new NodeSettings(
+            StorageSettings.TINY,
+            ReplicationSettings.DEFAULTS,
+            KafkaApiSettings.DEFAULTS,
+            ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 5_000, 0)),
+            RaftSettings.DEFAULTS);
+
+    private static final GroupSettings GROUPS =
+            new GroupSettings(1, 1_000, 60_000, 300, 45_000, 3_000, 500, 512, 1_024, 2, 100);
+
+    static NodeSettings drawSettings(RandomGenerator random) {
+        ReplicationSettings defaults = ReplicationSettings.DEFAULTS;
+        ReplicationSettings replication = new ReplicationSettings(
+                random.nextBoolean() ? defaults.sendIntervalNanos() : random.nextLong(20_000_000),
+                defaults.stallTimeoutMs(),
+                random.nextInt(1_000, 32_000),
+                random.nextInt(500, 8_000),
+                random.nextInt(100, 8_000),
+                random.nextBoolean() ? defaults.lookupEpochCount() : 1,
+                random.nextInt(100, 1_000));
+        ControllerSettings controller = ControllerSettings.DEFAULTS
+                .withLeaderBalance(new ControllerSettings.LeaderBalance(250, random.nextInt(200, 5_000), 16))
+                .withDistribution(new ControllerSettings.Distribution(
+                        random.nextInt(1, 20), random.nextBoolean() ? 500 : 1 << 20, random.nextInt(3) == 0 ? 1 : 32));
+        return new NodeSettings(
+                random.nextInt(4) == 0 ? StorageSettings.TINY.withCacheBytes(16 * 1024) : StorageSettings.TINY,
+                replication,
+                KafkaApiSettings.DEFAULTS,
+                controller,
+                RaftSettings.DEFAULTS.withSnapshotIntervalEntries(random.nextInt(4, 100)));
+    }
+
+    static Map<Integer, Endpoint> listControllerEndpoints() {
+        Map<Integer, Endpoint> endpoints = new TreeMap<>();
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                nodeId -> endpoints.put(nodeId, new Endpoint("controller" + nodeId, 9093)));
+        return endpoints;
+    }
+
+    BrokerSettings createBrokerSettings(int brokerId) {
+        String host = "broker" + brokerId;
+        return new BrokerSettings(
+                listControllerEndpoints(),
+                new BrokerProfile(new Endpoint(host, 9092), new Endpoint(host, 9093), "", host),
+                storage,
+                ControllerClientSettings.DEFAULTS,
+                replication,
+                GROUPS,
+                kafkaApi);
+    }
+}

@@ -1,0 +1,224 @@
+package io.epochlog.simulator;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.simulator.check.CommittedLog;
+import io.epochlog.simulator.check.ReplicaChecker;
+import io.epochlog.simulator.client.ClientActor;
+import io.epochlog.simulator.client.CommitterActor;
+import io.epochlog.simulator.client.ConsumerActor;
+import io.epochlog.simulator.client.ProducerActor;
+import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.Simulation;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seed: starts a cluster, runs clients under faults with P1 to P4 checked after every step, repairs the faults,
+ * requires progress, fails one broker of the healthy cluster to check P5, and finally reads every replica in full.
+ */
+public final class SeedRun {
+    private static final long RECOVERY_TIMEOUT_MS = 30_000;
+    private static final long P5_LIMIT_MS = 5_000;
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final SimulatedCluster cluster;
+    private final ReplicaChecker checker;
+    private final List<ClientActor> actors = new ArrayList<>();
+
+    private SeedRun(long seed) {
+        simulation = new Simulation(seed);
+        random = simulation.getRandom();
+        cluster = new SimulatedCluster(simulation, random.nextInt(3) == 0 ? 4 : 3, NodeSettings.drawSettings(random));
+        checker = new ReplicaChecker(cluster);
+    }
+
+    public static SeedResult runSeed(long seed) {
+        SeedRun run = new SeedRun(seed);
+        String failure = null;
+        try {
+            run.runPhases();
+        } catch (AssertionError | RuntimeException e) {
+            failure = run.describeFailure(e);
+        }
+        return new SeedResult(
+                seed, run.simulation.getTraceHash(), run.simulation.getStepCount(), failure, run.countBranches());
+    }
+
+    private void runPhases() {
+        cluster.listNodeIds()
+                .forEach(nodeId ->
+                        simulation.getNode(nodeId).getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+        cluster.startAllNodes();
+        Topic topic = cluster.createTopic("events", random.nextInt(1, 4), drawTopicSettings());
+        List<FaultKind> kinds = drawFaultKinds();
+        cluster.getTimeline().recordEvent(null, "faults=" + kinds + " topic=" + topic.config());
+        startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
+        simulation.runForMs(300);
+
+        FaultInjector faults = new FaultInjector(cluster, topic, kinds);
+        actors.forEach(actor -> actor.setFaultsActive(true));
+        simulation.runForMs(random.nextInt(3_000, 10_000));
+        cluster.getTimeline().recordEvent(null, "faults end");
+        actors.forEach(actor -> actor.setFaultsActive(false));
+        faults.repairAll();
+
+        awaitProgress("progress", RECOVERY_TIMEOUT_MS, 0);
+        awaitQuiescence();
+        if (random.nextInt(4) == 0) {
+            checkFailover();
+            awaitQuiescence();
+        }
+    }
+
+    private Map<String, String> drawTopicSettings() {
+        return switch (random.nextInt(4)) {
+            case 0 -> Map.of("retention.bytes", String.valueOf(random.nextInt(2_000, 20_000)));
+            case 1 -> Map.of("retention.ms", String.valueOf(random.nextInt(500, 3_000)));
+            default -> Map.of();
+        };
+    }
+
+    private List<FaultKind> drawFaultKinds() {
+        List<FaultKind> kinds = new ArrayList<>();
+        int enabledPercent = random.nextInt(15, 70);
+        while (kinds.isEmpty()) {
+            for (FaultKind kind : FaultKind.values()) {
+                // Most runs force no election, so that every acknowledged record is checked.
+                if (random.nextInt(kind == FaultKind.FORCED_ELECTION ? 300 : 100) < enabledPercent) {
+                    kinds.add(kind);
+                }
+            }
+        }
+        return kinds;
+    }
+
+    private void startActors(Topic topic, boolean withGroups) {
+        Set<Long> producerIds = new HashSet<>();
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            PartitionId partitionId = new PartitionId(topic.id(), index);
+            CommittedLog committed = checker.getCommittedLog(partitionId);
+            for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+                actors.add(new ProducerActor(cluster, topic, partitionId, committed, actors.size(), producerIds));
+            }
+            actors.add(new ConsumerActor(cluster, topic, partitionId, committed));
+        }
+        if (withGroups) {
+            actors.add(new CommitterActor(cluster, topic, "billing"));
+            actors.add(new CommitterActor(cluster, topic, "tracking"));
+        }
+    }
+
+    /** Requires of every actor a success later than {@code settleMs} from now, and within {@code timeoutMs}. */
+    private void awaitProgress(String promise, long timeoutMs, long settleMs) {
+        long startMs = simulation.getNowMs();
+        Predicate<ClientActor> isStalled = actor -> actor.getLastProgressMs() <= startMs + settleMs;
+        if (!pollUntil(() -> actors.stream().noneMatch(isStalled), timeoutMs)) {
+            throw new PromiseViolation(
+                    promise,
+                    null,
+                    "no success within " + timeoutMs + " ms for "
+                            + actors.stream().filter(isStalled).toList());
+        }
+    }
+
+    private void awaitQuiescence() {
+        actors.forEach(actor -> actor.setStopped(true));
+        BooleanSupplier isQuiescent =
+                () -> cluster.isHealthy() && actors.stream().allMatch(ClientActor::isDone);
+        if (!pollUntil(
+                () -> isQuiescent.getAsBoolean() && checker.verifyWholeLogs() && isQuiescent.getAsBoolean(),
+                RECOVERY_TIMEOUT_MS)) {
+            throw new PromiseViolation(
+                    "progress",
+                    null,
+                    "healthProblem=" + cluster.findHealthProblem() + " unfinished="
+                            + actors.stream().filter(actor -> !actor.isDone()).toList());
+        }
+    }
+
+    /** P5. */
+    private void checkFailover() {
+        actors.forEach(actor -> actor.setStopped(false));
+        simulation.runForMs(3_000);
+        int brokerId = random.nextInt(cluster.getBrokerIds().size());
+        SimulatedNode node = simulation.getNode(brokerId);
+        int failureIndex = random.nextInt(4);
+        cluster.getTimeline()
+                .recordEvent(
+                        null,
+                        List.of("killing", "powering off", "pausing", "isolating")
+                                        .get(failureIndex) + " broker=" + brokerId);
+        switch (failureIndex) {
+            case 0 -> node.kill();
+            case 1 -> node.losePower();
+            case 2 -> node.pause();
+            default ->
+                cluster.listNodeIds().forEach(peerId -> simulation.getNetwork().partition(brokerId, peerId));
+        }
+        // A group's client that asks the failed broker for its coordinator waits out further request timeouts.
+        List<ClientActor> committers =
+                actors.stream().filter(CommitterActor.class::isInstance).toList();
+        actors.removeAll(committers);
+        awaitProgress("P5", P5_LIMIT_MS, 50);
+        actors.addAll(committers);
+        node.resume();
+        simulation.getNetwork().unblockAllLinks();
+        cluster.startNode(brokerId);
+    }
+
+    private boolean pollUntil(BooleanSupplier condition, long timeoutMs) {
+        long deadlineMs = simulation.getNowMs() + timeoutMs;
+        while (!condition.getAsBoolean()) {
+            if (simulation.getNowMs() >= deadlineMs) {
+                return false;
+            }
+            simulation.runForMs(50);
+        }
+        return true;
+    }
+
+    private String describeFailure(Throwable error) {
+        Throwable cause = error;
+        while (cause.getCause() != null && !(cause instanceof PromiseViolation)) {
+            cause = cause.getCause();
+        }
+        StringWriter text = new StringWriter();
+        PartitionId partitionId = null;
+        if (cause instanceof PromiseViolation violation) {
+            partitionId = violation.getPartitionId();
+            text.write(violation.getMessage() + System.lineSeparator());
+        } else {
+            error.printStackTrace(new PrintWriter(text));
+        }
+        return text + "Timeline, up to the failure at " + simulation.getNowMs() + " ms:" + System.lineSeparator()
+                + cluster.getTimeline().formatEvents(partitionId);
+    }
+
+    private Map<String, Long> countBranches() {
+        Map<String, Long> counts = new TreeMap<>();
+        for (int nodeId : cluster.listNodeIds()) {
+            simulation
+                    .getNode(nodeId)
+                    .getMetrics()
+                    .getCounts()
+                    .forEach((name, count) -> counts.merge(name, count, Long::sum));
+        }
+        for (ClientActor actor : actors) {
+            if (actor instanceof ConsumerActor consumer) {
+                counts.merge(Campaign.CONSUMER_DIVERGENCES, consumer.getDivergenceCount(), Long::sum);
+            }
+        }
+        return counts;
+    }
+}

@@ -1,0 +1,23 @@
+package io.epochlog.simulator;
+
+import io.epochlog.broker.BrokerNode;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.storage.PartitionLog;
+import org.jspecify.annotations.Nullable;
+
+/** One process of a broker. */
+public record SimulatedBroker(NodeRuntime runtime, BrokerNode node) {
+    public int getBrokerId() {
+        return runtime.nodeId();
+    }
+
+    public @Nullable PartitionLog findLog(PartitionId partitionId) {
+        return node.getStore().findLog(partitionId);
+    }
+
+    public @Nullable PartitionState findState(PartitionId partitionId) {
+        return node.getController().getImage().findPartition(partitionId);
+    }
+}

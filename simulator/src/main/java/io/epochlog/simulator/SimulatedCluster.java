@@ -1,0 +1,214 @@
+package io.epochlog.simulator;
+
+import io.epochlog.broker.BrokerNode;
+import io.epochlog.controller.ControllerNode;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Production brokers and controllers on a {@link Simulation}. Brokers have the IDs from 0. */
+public final class SimulatedCluster {
+    public static final List<Integer> CONTROLLER_IDS = List.of(100, 101, 102);
+
+    private final Simulation simulation;
+    private final NodeSettings settings;
+    private final Timeline timeline;
+    private final List<Integer> brokerIds = new ArrayList<>();
+    private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
+    private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
+    private final List<Consumer<Integer>> stopListeners = new ArrayList<>();
+
+    public SimulatedCluster(Simulation simulation, int brokerCount, NodeSettings settings) {
+        this.simulation = simulation;
+        this.settings = settings;
+        timeline = new Timeline(simulation);
+        for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
+            brokerIds.add(brokerId);
+        }
+        for (int nodeId : listNodeIds()) {
+            simulation.getNode(nodeId).setStopListener(() -> {
+                brokers.remove(nodeId);
+                controllers.remove(nodeId);
+                timeline.recordEvent(null, "node " + nodeId + " stopped");
+                stopListeners.forEach(listener -> listener.accept(nodeId));
+            });
+        }
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public Timeline getTimeline() {
+        return timeline;
+    }
+
+    public List<Integer> getBrokerIds() {
+        return brokerIds;
+    }
+
+    public List<Integer> listNodeIds() {
+        List<Integer> nodeIds = new ArrayList<>(brokerIds);
+        nodeIds.addAll(CONTROLLER_IDS);
+        return nodeIds;
+    }
+
+    public void addStopListener(Consumer<Integer> listener) {
+        stopListeners.add(listener);
+    }
+
+    /** Returns the broker's process once it has recovered its store. */
+    public @Nullable SimulatedBroker findBroker(int brokerId) {
+        return brokers.get(brokerId);
+    }
+
+    public Collection<SimulatedBroker> getRunningBrokers() {
+        return brokers.values();
+    }
+
+    /** Returns the ID of a controller that considers itself active, or -1. */
+    public int findActiveControllerId() {
+        return controllers.entrySet().stream()
+                .filter(entry -> entry.getValue().isActive())
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(-1);
+    }
+
+    /** Returns the latest image that a running controller has applied. */
+    public MetadataImage getImage() {
+        MetadataImage latest = MetadataImage.EMPTY;
+        for (ControllerNode controller : controllers.values()) {
+            if (controller.getImage().getIndex() > latest.getIndex()) {
+                latest = controller.getImage();
+            }
+        }
+        return latest;
+    }
+
+    /** Starts the node, unless it is running. */
+    public void startNode(int nodeId) {
+        SimulatedNode machine = simulation.getNode(nodeId);
+        if (machine.isRunning()) {
+            return;
+        }
+        timeline.recordEvent(null, "node " + nodeId + " starts");
+        NodeRuntime runtime = machine.start();
+        runtime.loop().execute(() -> {
+            try {
+                if (CONTROLLER_IDS.contains(nodeId)) {
+                    controllers.put(
+                            nodeId,
+                            ControllerNode.start(
+                                    runtime,
+                                    NodeSettings.listControllerEndpoints(),
+                                    settings.controller(),
+                                    settings.raft()));
+                } else {
+                    brokers.put(
+                            nodeId,
+                            new SimulatedBroker(
+                                    runtime, BrokerNode.start(runtime, settings.createBrokerSettings(nodeId))));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** Starts every node, and waits until the cluster is healthy. */
+    public void startAllNodes() {
+        listNodeIds().forEach(this::startNode);
+        simulation.runUntil(this::isHealthy, 20_000);
+    }
+
+    /** Sends an operator's request through a broker, if that broker is running. */
+    public void sendRequest(int brokerId, ControllerRequest request, Consumer<ControllerReply> callback) {
+        SimulatedBroker broker = brokers.get(brokerId);
+        if (broker != null) {
+            broker.runtime().loop().execute(() -> broker.node().getController().sendRequest(request, 5_000, callback));
+        }
+    }
+
+    /** Creates a topic on a healthy cluster, and waits until it is healthy again. */
+    public Topic createTopic(String name, int partitionCount, Map<String, String> topicSettings) {
+        UUID topicId = new UUID(
+                simulation.getRandom().nextLong(), simulation.getRandom().nextLong());
+        sendRequest(
+                0,
+                new ControllerRequest.CreateTopic(topicId, name, partitionCount, 3, List.of(), topicSettings, false),
+                reply -> Invariants.checkState(
+                        reply instanceof ControllerReply.TopicCreated, "topic=%s: reply=%s", name, reply));
+        simulation.runUntil(() -> getImage().findTopic(topicId) != null && isHealthy(), 20_000);
+        return Objects.requireNonNull(getImage().findTopic(topicId));
+    }
+
+    /** Returns whether every broker serves, and every partition has a committed epoch and all its replicas in sync. */
+    public boolean isHealthy() {
+        return findHealthProblem() == null;
+    }
+
+    /** Returns why the cluster is not healthy, or null. */
+    public @Nullable String findHealthProblem() {
+        MetadataImage image = getImage();
+        for (int brokerId : brokerIds) {
+            SimulatedBroker broker = brokers.get(brokerId);
+            BrokerIncarnation identity =
+                    broker == null ? null : broker.node().getController().getIdentity();
+            if (broker == null || identity == null || !broker.node().isServing() || !image.isLive(identity)) {
+                return "a broker is not serving";
+            }
+        }
+        for (Topic topic : image.getTopics()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                if (!isPartitionHealthy(
+                        image,
+                        new PartitionId(topic.id(), index),
+                        topic.partitions().get(index))) {
+                    return "a partition has no committed epoch, or a replica that is not in sync";
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Sums a counter over all nodes and their restarts. */
+    public long getCount(String counterName) {
+        return listNodeIds().stream()
+                .mapToLong(nodeId -> simulation.getNode(nodeId).getMetrics().getCount(counterName))
+                .sum();
+    }
+
+    private boolean isPartitionHealthy(MetadataImage image, PartitionId partitionId, PartitionState state) {
+        SimulatedBroker broker =
+                state.leader() == null ? null : brokers.get(state.leader().brokerId());
+        PartitionLeader leader =
+                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        return leader != null
+                && leader.getEpoch() == state.epoch()
+                && leader.isEpochCommitted()
+                && state.targetReplicas().isEmpty()
+                && state.isr().size() == state.replicas().size()
+                && state.isr().stream().allMatch(image::isLive);
+    }
+}

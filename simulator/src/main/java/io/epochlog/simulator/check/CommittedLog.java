@@ -1,0 +1,171 @@
+package io.epochlog.simulator.check;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that anyone has seen committed in one partition: acknowledgements, fetched records and replicas' committed
+ * prefixes. They must all describe one log (P1, P2) in which each record appears once and in its producer's order (P4).
+ *
+ * <p>A record's ID is the first eight bytes of its value: the producer's index in the upper half, a counter below.
+ */
+public final class CommittedLog {
+    private final PartitionId partitionId;
+    private final boolean hasRecordIds;
+    private final NavigableMap<Long, Batch> batchesByOffset = new TreeMap<>();
+    private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
+    private final NavigableMap<Long, Long> offsetsByRecordId = new TreeMap<>();
+    private long endOffset;
+    private int commitEpoch = -1;
+    private int forcedEpoch = -1;
+    private long highestLogStartOffset;
+
+    public CommittedLog(PartitionId partitionId, boolean hasRecordIds) {
+        this.partitionId = partitionId;
+        this.hasRecordIds = hasRecordIds;
+    }
+
+    /** Returns the highest high watermark of any leader. */
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    public long getHighestLogStartOffset() {
+        return highestLogStartOffset;
+    }
+
+    public int getForcedEpoch() {
+        return forcedEpoch;
+    }
+
+    /** Returns whether the promises cover what a replica says in {@code epoch}: no forced election has voided it. */
+    public boolean coversEpoch(int epoch) {
+        return epoch >= forcedEpoch;
+    }
+
+    public void recordLogStart(long offset) {
+        highestLogStartOffset = Math.max(highestLogStartOffset, offset);
+    }
+
+    public void recordCommit(int epoch, long highWatermark) {
+        commitEpoch = Math.max(commitEpoch, epoch);
+        endOffset = Math.max(endOffset, highWatermark);
+    }
+
+    /** Checks that a leader whose epoch has started holds everything that was committed up to that epoch (P1). */
+    public void checkLeader(int brokerId, PartitionLog log) {
+        if (log.getEndPosition().epoch() >= commitEpoch && findCommonEndOffset(log) < endOffset) {
+            throw createViolation(
+                    "P1",
+                    "leader=" + brokerId + " with history="
+                            + log.getEpochHistory().getEntries() + " and logEndOffset=" + log.getLogEndOffset()
+                            + " lacks records committed up to offset=" + endOffset);
+        }
+    }
+
+    /** Forgets what the leader of a forced election lacks. The operator has accepted that loss. */
+    public void applyForcedElection(int epoch, PartitionLog leaderLog) {
+        forcedEpoch = epoch;
+        endOffset = Math.min(endOffset, findCommonEndOffset(leaderLog));
+        batchesByOffset.tailMap(endOffset).clear();
+        recordIdsByOffset.tailMap(endOffset).values().forEach(offsetsByRecordId::remove);
+        recordIdsByOffset.tailMap(endOffset).clear();
+    }
+
+    /** Adds committed batches that {@code source} holds or served. */
+    public void recordBatches(ByteBuffer batches, String source) {
+        for (int position = batches.position(); position < batches.limit(); ) {
+            ByteBuffer bytes = batches.slice(position, BatchHeader.getBatchSize(batches, position));
+            position += bytes.limit();
+            long baseOffset = BatchHeader.getBaseOffset(bytes, 0);
+            Batch batch = new Batch(BatchHeader.getLeaderEpoch(bytes, 0), BatchHeader.getEndOffset(bytes, 0), bytes);
+            Map.Entry<Long, Batch> known = batchesByOffset.lowerEntry(batch.endOffset());
+            if (known == null || known.getValue().endOffset() <= baseOffset) {
+                addBatch(baseOffset, batch, source);
+            } else if (!known.getValue().equals(batch)) {
+                throw createViolation(
+                        "P2",
+                        source + " has epoch=" + batch.epoch() + " at offset=" + baseOffset
+                                + ", but other bytes of epoch="
+                                + known.getValue().epoch() + " were committed there");
+            }
+        }
+    }
+
+    /** Adds a record that {@code source} places at {@code offset}. */
+    public void recordValue(long offset, long recordId, String source) {
+        Long knownId = recordIdsByOffset.putIfAbsent(offset, recordId);
+        if (knownId != null && knownId != recordId) {
+            throw createViolation(
+                    "P1",
+                    source + " puts record=" + recordId + " at offset=" + offset + ", which holds record=" + knownId);
+        }
+        Long knownOffset = offsetsByRecordId.putIfAbsent(recordId, offset);
+        if (knownOffset != null && knownOffset != offset) {
+            throw createViolation(
+                    "P4",
+                    source + " puts record=" + recordId + " at offset=" + offset + ", but it is also at offset="
+                            + knownOffset);
+        }
+        checkOrder(offsetsByRecordId.lowerEntry(recordId), Map.entry(recordId, offset));
+        checkOrder(Map.entry(recordId, offset), offsetsByRecordId.higherEntry(recordId));
+    }
+
+    /** Checks an acknowledgement without an offset (P4). */
+    public void checkCommitted(long recordId) {
+        if (!offsetsByRecordId.containsKey(recordId) && recordIdsByOffset.size() >= endOffset) {
+            throw createViolation(
+                    "P4", "record=" + recordId + " was acknowledged as a duplicate, but is not committed");
+        }
+    }
+
+    public PromiseViolation createViolation(String promise, String detail) {
+        return new PromiseViolation(promise, partitionId, detail);
+    }
+
+    private void addBatch(long baseOffset, Batch batch, String source) {
+        batchesByOffset.put(baseOffset, batch);
+        if (hasRecordIds) {
+            for (Record record :
+                    MemoryRecords.readableRecords(batch.bytes().duplicate()).records()) {
+                recordValue(record.offset(), record.value().getLong(), source);
+            }
+        }
+    }
+
+    private void checkOrder(Map.@Nullable Entry<Long, Long> earlier, Map.@Nullable Entry<Long, Long> later) {
+        if (earlier != null
+                && later != null
+                && earlier.getKey() >>> 32 == later.getKey() >>> 32
+                && earlier.getValue() > later.getValue()) {
+            throw createViolation(
+                    "P4", "record=offset pairs " + earlier + " and " + later + " of one producer are out of order");
+        }
+    }
+
+    /** Returns how far {@code log} agrees with the committed batches. Equal epochs at one offset imply equal prefixes. */
+    private long findCommonEndOffset(PartitionLog log) {
+        long limit = Math.min(endOffset, log.getLogEndOffset());
+        boolean diverged = false;
+        for (Map.Entry<Long, Batch> entry :
+                batchesByOffset.headMap(limit, false).descendingMap().entrySet()) {
+            Batch batch = entry.getValue();
+            if (log.getEpochHistory().findEpochAt(entry.getKey()) == batch.epoch()) {
+                return diverged ? batch.endOffset() : limit;
+            }
+            diverged = true;
+        }
+        return diverged ? 0 : limit;
+    }
+
+    private record Batch(int epoch, long endOffset, ByteBuffer bytes) {}
+}

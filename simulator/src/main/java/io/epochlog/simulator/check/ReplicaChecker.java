@@ -1,0 +1,250 @@
+package io.epochlog.simulator.check;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects every replica after every step: checks P1 and P2 against the {@link CommittedLog}, and feeds the timeline. */
+public final class ReplicaChecker {
+    private final SimulatedCluster cluster;
+    private final Map<PartitionId, ObservedPartition> partitions = new LinkedHashMap<>();
+    private final Map<Integer, BrokerView> views = new HashMap<>();
+
+    public ReplicaChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        cluster.getSimulation().addStepHook(this::checkAllReplicas);
+    }
+
+    public CommittedLog getCommittedLog(PartitionId partitionId) {
+        return Objects.requireNonNull(partitions.get(partitionId)).committed;
+    }
+
+    public void checkAllReplicas() {
+        for (SimulatedBroker broker : cluster.getRunningBrokers()) {
+            if (!broker.node().isServing()) {
+                views.remove(broker.getBrokerId());
+                continue;
+            }
+            BrokerView view = views.get(broker.getBrokerId());
+            MetadataImage image = broker.node().getController().getImage();
+            if (view == null || !view.broker().equals(broker) || view.metadataIndex() != image.getIndex()) {
+                view = createView(broker, image, view != null && view.broker().equals(broker) ? view : null);
+                views.put(broker.getBrokerId(), view);
+            }
+            for (ObservedReplica replica : view.replicas().values()) {
+                replica.checkState();
+            }
+        }
+    }
+
+    /**
+     * Reads every replica of a quiet, healthy cluster from its log start, from disk where necessary.
+     *
+     * @return false if a read failed, as when it found damage, or a replica does not hold the whole committed log yet
+     */
+    public boolean verifyWholeLogs() {
+        for (SimulatedBroker broker : List.copyOf(cluster.getRunningBrokers())) {
+            for (PartitionId partitionId : broker.node().getStore().listPartitions()) {
+                PartitionLog log = broker.findLog(partitionId);
+                if (log == null || !broker.node().isServing() || !verifyWholeLog(broker, log)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean verifyWholeLog(SimulatedBroker broker, PartitionLog log) {
+        CommittedLog committed = getCommittedLog(log.getPartitionId());
+        long endOffset = committed.getEndOffset();
+        for (long offset = 0; (offset = Math.max(offset, log.getLogStartOffset())) < endOffset; ) {
+            if (!broker.node().isServing() || log.getHighWatermark() < endOffset) {
+                return false;
+            }
+            List<ByteBuffer> results = new ArrayList<>();
+            log.read(offset, endOffset, 1 << 20, results::add);
+            cluster.getSimulation().tryRunUntil(() -> !results.isEmpty(), 5_000);
+            if (results.isEmpty() || !results.getFirst().hasRemaining()) {
+                return false;
+            }
+            ByteBuffer batches = results.getFirst();
+            if (BatchHeader.getBaseOffset(batches, batches.position()) > offset) {
+                throw committed.createViolation(
+                        "P2", "broker=" + broker.getBrokerId() + " has a gap at offset=" + offset);
+            }
+            committed.recordBatches(batches, "the disk of broker=" + broker.getBrokerId());
+            offset = BatchHeader.findEndOffset(batches);
+        }
+        return true;
+    }
+
+    private BrokerView createView(SimulatedBroker broker, MetadataImage image, @Nullable BrokerView previous) {
+        Map<PartitionId, ObservedReplica> replicas = new LinkedHashMap<>();
+        for (Topic topic : image.getTopics()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                PartitionId partitionId = new PartitionId(topic.id(), index);
+                PartitionState state = topic.partitions().get(index);
+                ObservedPartition partition =
+                        partitions.computeIfAbsent(partitionId, id -> new ObservedPartition(id, !topic.isInternal()));
+                partition.recordState(partitionId, state);
+                PartitionLog log = broker.findLog(partitionId);
+                if (log != null) {
+                    ObservedReplica replica =
+                            previous == null ? null : previous.replicas().get(partitionId);
+                    if (replica == null || !replica.log.equals(log)) {
+                        replica = new ObservedReplica(broker, log, partition);
+                    }
+                    replica.state = state;
+                    replicas.put(partitionId, replica);
+                }
+            }
+        }
+        return new BrokerView(broker, image.getIndex(), replicas);
+    }
+
+    private record BrokerView(SimulatedBroker broker, long metadataIndex, Map<PartitionId, ObservedReplica> replicas) {}
+
+    private final class ObservedPartition {
+        final CommittedLog committed;
+
+        /** For each epoch and broker, the highest offset that the broker ever held durably in that epoch. */
+        final Map<Integer, Map<Integer, Long>> durableOffsets = new HashMap<>();
+
+        private int version = -1;
+
+        ObservedPartition(PartitionId partitionId, boolean hasRecordIds) {
+            committed = new CommittedLog(partitionId, hasRecordIds);
+        }
+
+        void recordState(PartitionId partitionId, PartitionState state) {
+            if (state.version() <= version) {
+                return;
+            }
+            version = state.version();
+            cluster.getTimeline()
+                    .recordEvent(
+                            partitionId,
+                            "version=" + version + " epoch=" + state.epoch() + " leader=" + state.leader()
+                                    + " isr=" + state.isr() + " replicas=" + state.replicas()
+                                    + (state.isEpochStarted() ? " " + state.lastStart() : "")
+                                    + (state.lastForcedEpoch() == state.epoch() ? " forced" : "") + " committed="
+                                    + committed.getEndOffset());
+            if (state.isr().stream().map(BrokerIncarnation::brokerId).distinct().count() < 2) {
+                throw committed.createViolation(
+                        "P1", "the recorded isr=" + state.isr() + " has fewer than two brokers");
+            }
+        }
+    }
+
+    private final class ObservedReplica {
+        final PartitionLog log;
+        private final SimulatedBroker broker;
+        private final ObservedPartition partition;
+        private final CommittedLog committed;
+        private final String name;
+
+        @Nullable
+        PartitionState state;
+
+        private LogPosition end;
+        private LogPosition durable = LogPosition.EMPTY;
+        private long verifiedOffset;
+
+        ObservedReplica(SimulatedBroker broker, PartitionLog log, ObservedPartition partition) {
+            this.broker = broker;
+            this.log = log;
+            this.partition = partition;
+            committed = partition.committed;
+            name = "broker=" + broker.getBrokerId();
+            end = log.getEndPosition();
+            recordEvent("opens with history=" + log.getEpochHistory().getEntries() + " logStart="
+                    + log.getLogStartOffset() + " highWatermark=" + log.getHighWatermark() + " end=" + end);
+        }
+
+        void checkState() {
+            LogPosition newEnd = log.getEndPosition();
+            LogPosition newDurable = log.getDurablePosition();
+            committed.recordLogStart(log.getLogStartOffset());
+            if (newEnd.equals(end) && newDurable.equals(durable) && log.getHighWatermark() == verifiedOffset) {
+                return;
+            }
+            if (newEnd.compareTo(end) < 0) {
+                recordEvent("truncates from " + end + " to " + newEnd);
+            }
+            end = newEnd;
+            durable = newDurable;
+            partition
+                    .durableOffsets
+                    .computeIfAbsent(durable.epoch(), epoch -> new HashMap<>())
+                    .merge(broker.getBrokerId(), durable.offset(), Math::max);
+            PartitionLeader leader = broker.node().getReplicas().findLeader(log.getPartitionId());
+            if (leader != null && leader.getEpoch() == end.epoch()) {
+                checkLeader(leader);
+            }
+            checkCommittedPrefix();
+        }
+
+        private void checkLeader(PartitionLeader leader) {
+            int forcedEpoch = Objects.requireNonNull(state).lastForcedEpoch();
+            if (forcedEpoch > committed.getForcedEpoch()) {
+                committed.applyForcedElection(forcedEpoch, log);
+                recordEvent("leads after a forced election; committed=" + committed.getEndOffset());
+            }
+            if (!committed.coversEpoch(leader.getEpoch())) {
+                return;
+            }
+            committed.checkLeader(broker.getBrokerId(), log);
+            long highWatermark = log.getHighWatermark();
+            if (leader.isEpochCommitted()) {
+                Map<Integer, Long> offsets = partition.durableOffsets.getOrDefault(leader.getEpoch(), Map.of());
+                if (highWatermark > committed.getEndOffset()
+                        && offsets.values().stream()
+                                        .filter(offset -> offset >= highWatermark)
+                                        .count()
+                                < 2) {
+                    throw committed.createViolation(
+                            "P1", name + " committed offset=" + highWatermark + " with durableOffsets=" + offsets);
+                }
+                committed.recordCommit(leader.getEpoch(), highWatermark);
+            }
+        }
+
+        /** Compares what is newly committed and still in memory; {@link #verifyWholeLogs} reads the rest. */
+        private void checkCommittedPrefix() {
+            long highWatermark = log.getHighWatermark();
+            long offset = Math.max(verifiedOffset, log.getLogStartOffset());
+            verifiedOffset = highWatermark;
+            // After a forced election, a replica's old high watermark means nothing until a leader confirms it.
+            long endOffset =
+                    committed.getForcedEpoch() < 0 || highWatermark <= committed.getEndOffset() ? highWatermark : 0;
+            while (offset < endOffset && committed.coversEpoch(end.epoch())) {
+                ByteBuffer batches = log.readCached(offset, endOffset, 1 << 20);
+                if (batches == null) {
+                    return;
+                }
+                committed.recordBatches(batches, name);
+                offset = BatchHeader.findEndOffset(batches);
+            }
+        }
+
+        private void recordEvent(String description) {
+            cluster.getTimeline().recordEvent(log.getPartitionId(), name + " " + description);
+        }
+    }
+}

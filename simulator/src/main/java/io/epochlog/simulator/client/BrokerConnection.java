@@ -1,0 +1,149 @@
+package io.epochlog.simulator.client;
+
+import io.epochlog.kafka.ClientConnection;
+import io.epochlog.kafka.ClientSession;
+import io.epochlog.kafka.ResponseFrame;
+import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.Timer;
+import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.testkit.Simulation;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A simulated client's connection to one broker process, carrying Kafka's wire format. Requests that were sent before
+ * the client gave up still arrive, possibly after their retries.
+ */
+final class BrokerConnection implements ClientConnection {
+    /** The published {@code request.timeout.ms}. */
+    private static final long REQUEST_TIMEOUT_MS = 2_000;
+
+    private final Simulation simulation;
+    private final SimulatedBroker broker;
+    private final LongSupplier delayNanos;
+    private final ClientSession session;
+    private final Deque<Call> callsAtBroker = new ArrayDeque<>();
+    private final Deque<Call> callsAtClient = new ArrayDeque<>();
+    private long lastArrivalNanos;
+    private long lastReturnNanos;
+    private int nextCorrelationId;
+    private boolean closedAtClient;
+    private boolean closedAtBroker;
+
+    BrokerConnection(Simulation simulation, SimulatedBroker broker, LongSupplier delayNanos) {
+        this.simulation = simulation;
+        this.broker = broker;
+        this.delayNanos = delayNanos;
+        session = broker.node().openSession(this);
+    }
+
+    boolean isClosed() {
+        return closedAtClient;
+    }
+
+    void sendRequest(ApiMessage request, short version, ResponseHandler<ApiMessage> handler) {
+        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
+        Call call = new Call(
+                apiKey, version, nextCorrelationId++, handler, simulation.scheduleMs(REQUEST_TIMEOUT_MS, this::abort));
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(apiKey.id)
+                .setRequestApiVersion(version)
+                .setCorrelationId(call.correlationId())
+                .setClientId("simulator");
+        ByteBuffer frame = RequestUtils.serialize(header, apiKey.requestHeaderVersion(version), request, version);
+        callsAtClient.add(call);
+        deliverToBroker(() -> {
+            callsAtBroker.add(call);
+            session.decodeRequest(frame).run();
+        });
+    }
+
+    /** Closes the connection at the client, and fails its open calls. */
+    void abort() {
+        if (!closedAtClient) {
+            closedAtClient = true;
+            deliverToBroker(this::close);
+            while (!callsAtClient.isEmpty()) {
+                completeCall(null);
+            }
+        }
+    }
+
+    @Override
+    public InetAddress getClientAddress() {
+        return InetAddress.getLoopbackAddress();
+    }
+
+    @Override
+    public void send(ResponseFrame frame) {
+        if (closedAtBroker) {
+            return;
+        }
+        Call call = callsAtBroker.removeFirst();
+        ByteBuffer bytes = ByteBuffer.allocate(frame.getSizeBytes());
+        frame.writeTo(bytes);
+        bytes.position(Integer.BYTES);
+        int correlationId = ResponseHeader.parse(bytes, call.apiKey().responseHeaderVersion(call.version()))
+                .correlationId();
+        Invariants.checkState(
+                correlationId == call.correlationId(), "correlationId=%d answers %s", correlationId, call);
+        ApiMessage response = call.apiKey().messageType.newResponse();
+        response.read(new ByteBufferAccessor(bytes), call.version());
+        // Right after this step, so that the checkers have seen what the step committed.
+        simulation.scheduleNanos(0, () -> call.handler().inspectResponse(broker, response));
+        deliverToClient(() -> completeCall(response));
+    }
+
+    @Override
+    public void setReadingPaused(boolean paused) {
+        // Requests that were already read may still arrive, and the clients here have few in flight.
+    }
+
+    @Override
+    public void close() {
+        if (!closedAtBroker) {
+            closedAtBroker = true;
+            broker.runtime().loop().execute(session::handleClose);
+            deliverToClient(this::abort);
+        }
+    }
+
+    private void completeCall(@Nullable ApiMessage response) {
+        Call call = callsAtClient.removeFirst();
+        call.timeout().cancel();
+        call.handler().handleResponse(response);
+    }
+
+    private void deliverToBroker(Runnable task) {
+        lastArrivalNanos = Math.max(lastArrivalNanos, simulation.getNowNanos() + delayNanos.getAsLong());
+        simulation.scheduleNanos(
+                lastArrivalNanos - simulation.getNowNanos(),
+                () -> broker.runtime().loop().execute(() -> {
+                    if (!closedAtBroker) {
+                        task.run();
+                    }
+                }));
+    }
+
+    private void deliverToClient(Runnable task) {
+        lastReturnNanos = Math.max(lastReturnNanos, simulation.getNowNanos() + delayNanos.getAsLong());
+        simulation.scheduleNanos(lastReturnNanos - simulation.getNowNanos(), () -> {
+            if (!closedAtClient) {
+                task.run();
+            }
+        });
+    }
+
+    private record Call(
+            ApiKeys apiKey, short version, int correlationId, ResponseHandler<ApiMessage> handler, Timer timeout) {}
+}

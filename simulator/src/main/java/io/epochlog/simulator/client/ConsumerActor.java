@@ -1,0 +1,345 @@
+package io.epochlog.simulator.client;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.check.CommittedLog;
+import io.epochlog.simulator.client.SimulatedClient.KnownLeader;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer of one partition that checks P2 and P3. It validates its position either as stock clients do, by
+ * OffsetForLeaderEpoch in one round, or by {@code lastFetchedEpoch}. At times it reads again from the log start.
+ */
+public final class ConsumerActor extends ClientActor {
+    private static final Set<Errors> RETRIABLE_ERRORS = Set.of(
+            Errors.NOT_LEADER_OR_FOLLOWER,
+            Errors.FENCED_LEADER_EPOCH,
+            Errors.UNKNOWN_LEADER_EPOCH,
+            Errors.OFFSET_NOT_AVAILABLE,
+            Errors.KAFKA_STORAGE_ERROR,
+            Errors.UNKNOWN_TOPIC_ID);
+
+    private final PartitionId partitionId;
+    private final CommittedLog committed;
+    private final boolean validatesByFetch;
+
+    /** The epoch of each consumed record, contiguous up to the position. */
+    private final NavigableMap<Long, Integer> consumedEpochs = new TreeMap<>();
+
+    private long position;
+    private int positionEpoch = -1;
+    private int validatedEpoch = -1;
+    private long lastProgressMs;
+    private long divergenceCount;
+
+    public ConsumerActor(SimulatedCluster cluster, Topic topic, PartitionId partitionId, CommittedLog committed) {
+        super(cluster, topic);
+        this.partitionId = partitionId;
+        this.committed = committed;
+        validatesByFetch = simulation.getRandom().nextBoolean();
+        sendNextRequest();
+    }
+
+    @Override
+    public boolean isDone() {
+        return position == committed.getEndOffset();
+    }
+
+    @Override
+    public long getLastProgressMs() {
+        return lastProgressMs;
+    }
+
+    public long getDivergenceCount() {
+        return divergenceCount;
+    }
+
+    @Override
+    public String toString() {
+        return "consumer of partition=" + partitionId + " at position=" + position + " of " + committed.getEndOffset();
+    }
+
+    private void sendNextRequest() {
+        KnownLeader leader = client.findLeader(partitionId.index());
+        int choice = simulation.getRandom().nextInt(100);
+        if (leader == null) {
+            retry();
+        } else if (choice < 8) {
+            checkLatestOffset(leader);
+        } else if (choice < 10 && faultsActive) {
+            resetPosition(leader);
+        } else if (!validatesByFetch && positionEpoch >= 0 && validatedEpoch != leader.epoch()) {
+            validatePosition(leader);
+        } else {
+            fetchRecords(leader);
+        }
+    }
+
+    private void proceed() {
+        lastProgressMs = simulation.getNowMs();
+        simulation.scheduleMs(simulation.getRandom().nextInt(120), this::sendNextRequest);
+    }
+
+    private void retry() {
+        client.refreshMetadata();
+        retryAfterBackoff(this::sendNextRequest);
+    }
+
+    /** R10, H23: the latest offset is never below what was committed before the request. */
+    private void checkLatestOffset(KnownLeader leader) {
+        long committedBefore = committed.getEndOffset();
+        int forcedEpochBefore = committed.getForcedEpoch();
+        listOffset(leader, ListOffsetsRequest.LATEST_TIMESTAMP, offset -> {
+            if (forcedEpochBefore == committed.getForcedEpoch()
+                    && committed.coversEpoch(leader.epoch())
+                    && (offset < committedBefore || offset > committed.getEndOffset())) {
+                throw committed.createViolation(
+                        "P3",
+                        "latest offset=" + offset + " although offset=" + committedBefore + " was committed before");
+            }
+        });
+    }
+
+    private void resetPosition(KnownLeader leader) {
+        listOffset(leader, ListOffsetsRequest.EARLIEST_TIMESTAMP, offset -> {
+            position = offset;
+            positionEpoch = -1;
+            consumedEpochs.clear();
+        });
+    }
+
+    private void listOffset(KnownLeader leader, long timestamp, LongConsumer callback) {
+        ListOffsetsRequestData request = new ListOffsetsRequestData()
+                .setReplicaId(-1)
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(topic.name())
+                        .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition()
+                                .setPartitionIndex(partitionId.index())
+                                .setTimestamp(timestamp)))));
+        client.<ListOffsetsResponseData>sendRequest(leader.brokerId(), request, 7, response -> {
+            ListOffsetsResponseData.ListOffsetsPartitionResponse partition = response == null
+                    ? null
+                    : response.topics().getFirst().partitions().getFirst();
+            if (partition == null || partition.errorCode() != 0) {
+                retry();
+            } else {
+                callback.accept(partition.offset());
+                proceed();
+            }
+        });
+    }
+
+    private void validatePosition(KnownLeader leader) {
+        OffsetForLeaderEpochRequestData request = new OffsetForLeaderEpochRequestData().setReplicaId(-1);
+        request.topics()
+                .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                        .setTopic(topic.name())
+                        .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                                .setPartition(partitionId.index())
+                                .setCurrentLeaderEpoch(leader.epoch())
+                                .setLeaderEpoch(positionEpoch))));
+        client.sendRequest(leader.brokerId(), request, 4, new Validation(leader));
+    }
+
+    private void fetchRecords(KnownLeader leader) {
+        FetchRequestData request = new FetchRequestData()
+                .setMaxWaitMs(400)
+                .setMinBytes(1)
+                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                        .setTopicId(new Uuid(
+                                topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits()))
+                        .setPartitions(List.of(new FetchRequestData.FetchPartition()
+                                .setPartition(partitionId.index())
+                                .setCurrentLeaderEpoch(leader.epoch())
+                                .setLastFetchedEpoch(validatesByFetch ? positionEpoch : -1)
+                                .setFetchOffset(position)
+                                .setPartitionMaxBytes(simulation.getRandom().nextInt(100, 20_000))))));
+        client.sendRequest(leader.brokerId(), request, 17, new FetchAttempt(leader));
+    }
+
+    /** P3: checks a broker's claim that the consumed records agree with its log exactly up to {@code offset}. */
+    private void checkAgreement(SimulatedBroker broker, KnownLeader leader, long offset) {
+        PartitionLeader leadership = broker.node().getReplicas().findLeader(partitionId);
+        if (consumedEpochs.isEmpty() || leadership == null || leadership.getEpoch() != leader.epoch()) {
+            return;
+        }
+        PartitionLog log = leadership.getLog();
+        long expectedOffset = position;
+        for (Map.Entry<Long, Integer> record : consumedEpochs.descendingMap().entrySet()) {
+            if (record.getKey() < log.getLogEndOffset()
+                    && log.getEpochHistory().findEpochAt(record.getKey()) == record.getValue()) {
+                break;
+            }
+            expectedOffset = record.getKey();
+        }
+        long firstKnownOffset = consumedEpochs.firstKey();
+        if (Math.max(offset, firstKnownOffset) != expectedOffset
+                || (offset < position && committed.getForcedEpoch() < 0)) {
+            throw committed.createViolation(
+                    "P3",
+                    this + " with epoch=" + positionEpoch + " was told to continue at offset=" + offset
+                            + ", but agrees with history="
+                            + log.getEpochHistory().getEntries() + " up to offset=" + expectedOffset);
+        }
+    }
+
+    private void rewindPosition(long offset, int epoch) {
+        if (offset < position) {
+            divergenceCount++;
+            position = offset;
+            consumedEpochs.tailMap(offset).clear();
+        }
+        positionEpoch =
+                consumedEpochs.isEmpty() ? epoch : consumedEpochs.lastEntry().getValue();
+    }
+
+    private final class Validation implements ResponseHandler<OffsetForLeaderEpochResponseData> {
+        private final KnownLeader leader;
+        private boolean completed;
+
+        Validation(KnownLeader leader) {
+            this.leader = leader;
+        }
+
+        @Override
+        public void inspectResponse(SimulatedBroker broker, OffsetForLeaderEpochResponseData response) {
+            OffsetForLeaderEpochResponseData.EpochEndOffset answer = getAnswer(response);
+            if (answer.errorCode() == 0 && !completed) {
+                if (answer.leaderEpoch() < 0 || answer.endOffset() < 0) {
+                    throw committed.createViolation(
+                            "P3", "answer=" + answer + " makes stock clients skip to the log end");
+                }
+                checkAgreement(broker, leader, Math.min(position, answer.endOffset()));
+            }
+        }
+
+        @Override
+        public void handleResponse(@Nullable OffsetForLeaderEpochResponseData response) {
+            completed = true;
+            if (response == null || getAnswer(response).errorCode() != 0) {
+                retry();
+            } else {
+                rewindPosition(
+                        getAnswer(response).endOffset(), getAnswer(response).leaderEpoch());
+                validatedEpoch = leader.epoch();
+                proceed();
+            }
+        }
+
+        private static OffsetForLeaderEpochResponseData.EpochEndOffset getAnswer(
+                OffsetForLeaderEpochResponseData response) {
+            return response.topics().iterator().next().partitions().getFirst();
+        }
+    }
+
+    private final class FetchAttempt implements ResponseHandler<FetchResponseData> {
+        private final KnownLeader leader;
+        private boolean completed;
+
+        FetchAttempt(KnownLeader leader) {
+            this.leader = leader;
+        }
+
+        @Override
+        public void inspectResponse(SimulatedBroker broker, FetchResponseData response) {
+            FetchResponseData.PartitionData partition = getPartition(response);
+            Errors error = Errors.forCode(partition.errorCode());
+            ByteBuffer batches = getBatches(partition);
+            if (completed || RETRIABLE_ERRORS.contains(error)) {
+                return;
+            }
+            if (error != Errors.NONE) {
+                boolean outOfRange = position < committed.getHighestLogStartOffset()
+                        || (positionEpoch < 0 && committed.getForcedEpoch() >= 0);
+                if (error != Errors.OFFSET_OUT_OF_RANGE || !outOfRange) {
+                    throw committed.createViolation("P3", ConsumerActor.this + " got error=" + error);
+                }
+            } else if (partition.divergingEpoch().endOffset() >= 0) {
+                checkAgreement(
+                        broker,
+                        leader,
+                        Math.min(position, partition.divergingEpoch().endOffset()));
+            } else if (batches.hasRemaining()) {
+                checkAgreement(broker, leader, position);
+                checkBatches(broker, batches, partition.highWatermark());
+            }
+        }
+
+        @Override
+        public void handleResponse(@Nullable FetchResponseData response) {
+            completed = true;
+            FetchResponseData.PartitionData partition = response == null ? null : getPartition(response);
+            if (partition != null && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+                resetPosition(leader);
+            } else if (partition == null || partition.errorCode() != 0) {
+                retry();
+            } else {
+                if (partition.divergingEpoch().endOffset() >= 0) {
+                    rewindPosition(
+                            partition.divergingEpoch().endOffset(),
+                            partition.divergingEpoch().epoch());
+                }
+                MemoryRecords.readableRecords(getBatches(partition)).batches().forEach(batch -> {
+                    positionEpoch = batch.partitionLeaderEpoch();
+                    while (position < batch.nextOffset()) {
+                        consumedEpochs.put(position++, positionEpoch);
+                    }
+                    validatedEpoch = leader.epoch();
+                });
+                proceed();
+            }
+        }
+
+        private void checkBatches(SimulatedBroker broker, ByteBuffer batches, long highWatermark) {
+            long expectedOffset = position;
+            for (int index = batches.position();
+                    index < batches.limit();
+                    index += BatchHeader.getBatchSize(batches, index)) {
+                if (BatchHeader.getBaseOffset(batches, index) > expectedOffset
+                        || BatchHeader.getEndOffset(batches, index) <= expectedOffset) {
+                    throw committed.createViolation("P3", "a fetch skipped or repeated offset=" + expectedOffset);
+                }
+                expectedOffset = BatchHeader.getEndOffset(batches, index);
+            }
+            // A forced leader may serve its own committed prefix before any leader has confirmed it here.
+            boolean confirmed = expectedOffset <= committed.getEndOffset();
+            if (expectedOffset > highWatermark || (!confirmed && committed.getForcedEpoch() < 0)) {
+                throw committed.createViolation(
+                        "P2", "a fetch returned records up to offset=" + expectedOffset + ", above the high watermark");
+            }
+            if (confirmed && committed.coversEpoch(leader.epoch())) {
+                committed.recordBatches(batches, "a fetch from broker=" + broker.getBrokerId());
+            }
+        }
+
+        private static FetchResponseData.PartitionData getPartition(FetchResponseData response) {
+            return response.responses().getFirst().partitions().getFirst();
+        }
+
+        private static ByteBuffer getBatches(FetchResponseData.PartitionData partition) {
+            return partition.records() instanceof MemoryRecords records ? records.buffer() : ByteBuffer.allocate(0);
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package io.epochlog.simulator.client;
+
+import io.epochlog.simulator.SimulatedBroker;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the outcome of one request. */
+public interface ResponseHandler<R> {
+    /** Sees the response when the broker sends it, whether or not it ever reaches the client. */
+    default void inspectResponse(SimulatedBroker broker, R response) {}
+
+    /** Gets the response at the client, or null after a timeout or a disconnect. */
+    void handleResponse(@Nullable R response);
+}

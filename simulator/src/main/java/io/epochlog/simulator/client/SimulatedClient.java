@@ -1,0 +1,114 @@
+package io.epochlog.simulator.client;
+
+import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.testkit.Simulation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of one Kafka client, and its view of a topic's leaders, which it refreshes only after errors. */
+public final class SimulatedClient {
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final String topicName;
+    private final Map<Integer, BrokerConnection> connections = new HashMap<>();
+    private final Map<Integer, KnownLeader> leaders = new HashMap<>();
+    private int refreshesInFlight;
+    private long lastRefreshMs;
+    private boolean unreliable;
+
+    public SimulatedClient(SimulatedCluster cluster, String topicName) {
+        this.cluster = cluster;
+        this.topicName = topicName;
+        simulation = cluster.getSimulation();
+        cluster.addStopListener(nodeId -> {
+            BrokerConnection connection = connections.get(nodeId);
+            if (connection != null && simulation.getRandom().nextInt(4) > 0) {
+                simulation.scheduleMs(1, connection::abort);
+            }
+        });
+    }
+
+    /** Sets whether messages are sometimes delayed by seconds, and connections sometimes reset. */
+    public void setUnreliable(boolean unreliable) {
+        this.unreliable = unreliable;
+    }
+
+    public int pickBrokerId() {
+        return simulation.getRandom().nextInt(cluster.getBrokerIds().size());
+    }
+
+    /** Returns the presumed leader; without one, it starts a refresh. */
+    public @Nullable KnownLeader findLeader(int partitionIndex) {
+        KnownLeader leader = leaders.get(partitionIndex);
+        if (leader == null || leader.brokerId() < 0) {
+            refreshMetadata();
+            return null;
+        }
+        return leader;
+    }
+
+    /** Like stock clients, ignores news of an older epoch. */
+    public void updateLeader(int partitionIndex, int brokerId, int epoch) {
+        if (epoch >= 0) {
+            leaders.merge(
+                    partitionIndex,
+                    new KnownLeader(brokerId, epoch),
+                    (known, added) -> added.epoch() >= known.epoch() ? added : known);
+        }
+    }
+
+    public void refreshMetadata() {
+        if (refreshesInFlight > 0 && simulation.getNowMs() - lastRefreshMs < 200) {
+            return;
+        }
+        refreshesInFlight++;
+        lastRefreshMs = simulation.getNowMs();
+        MetadataRequestData request = new MetadataRequestData()
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topicName)));
+        this.<MetadataResponseData>sendRequest(pickBrokerId(), request, 12, response -> {
+            refreshesInFlight--;
+            if (response != null) {
+                response.topics()
+                        .forEach(topic -> topic.partitions()
+                                .forEach(partition -> updateLeader(
+                                        partition.partitionIndex(), partition.leaderId(), partition.leaderEpoch())));
+            }
+        });
+    }
+
+    @SuppressWarnings("unchecked")
+    public <R extends ApiMessage> void sendRequest(
+            int brokerId, ApiMessage request, int version, ResponseHandler<R> handler) {
+        BrokerConnection connection = connections.get(brokerId);
+        if (connection == null || connection.isClosed()) {
+            SimulatedBroker broker = cluster.findBroker(brokerId);
+            if (broker == null) {
+                simulation.scheduleMs(1, () -> handler.handleResponse(null));
+                return;
+            }
+            connection = new BrokerConnection(simulation, broker, this::drawDelayNanos);
+            connections.put(brokerId, connection);
+        }
+        connection.sendRequest(request, (short) version, (ResponseHandler<ApiMessage>) handler);
+        if (unreliable && simulation.getRandom().nextInt(50) == 0) {
+            simulation.scheduleMs(simulation.getRandom().nextInt(5), connection::abort);
+        }
+    }
+
+    private long drawDelayNanos() {
+        RandomGenerator random = simulation.getRandom();
+        return unreliable && random.nextInt(200) == 0
+                ? random.nextLong(2_500_000_000L)
+                : random.nextLong(50_000, 1_000_000);
+    }
+
+    /** A partition's leader in one epoch. */
+    public record KnownLeader(int brokerId, int epoch) {}
+}
