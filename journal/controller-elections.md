@@ -52,3 +52,14 @@ replicas have reported, because just after a failover the highest report so far 
 The detector's clock advances by at most two ticks per tick. That covers a pause of any length and a controller that is
 merely slow, where a threshold for "was paused" covers only the first. The grace for a mass failure outlasts its cause by
 500 ms: otherwise the first brokers to return would end it, and the rest would fail an instant before returning too.
+
+## Real processes on an overloaded machine
+
+Three controllers and three brokers with 1,332 idle partitions ran on a shared 32-core machine whose load average rose
+to 360. From `kill -9` to the committed elections took 151, 106 and 57 ms in three successive kills, and no running broker
+was declared failed.
+
+The limit of 10,000 partitions per request assumed about 200 ms of work, the warm figure. Cold and overloaded, that request
+stalled the state thread for 0.5 to 1 s, and the controller failed over three times before the topic was created. Splitting
+it into several entries would expose a topic with too few partitions, and producers would hash keys differently. The fix,
+not built, is to stage partitions in controller-only state and publish them together.
