@@ -30,7 +30,7 @@ final class FetchPacer {
         long elapsedMs = nowMs - windowStartMs;
         if (elapsedMs >= WINDOW_MS) {
             // An exponential average by elapsed time, so that an idle period resets it.
-            double oldWeight = Math.pow(0.75, elapsedMs / (double) WINDOW_MS);
+            double oldWeight = StrictMath.pow(0.75, elapsedMs / (double) WINDOW_MS);
             requestsPerSecond = oldWeight * requestsPerSecond + (1 - oldWeight) * windowRequestCount * 1000 / elapsedMs;
             double load =
                     (requestsPerSecond / settings.fullPacingFetchRate() - UNPACED_FRACTION) / (1 - UNPACED_FRACTION);

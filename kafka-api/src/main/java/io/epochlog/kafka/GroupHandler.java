@@ -4,12 +4,14 @@ import io.epochlog.groups.GroupService;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -20,8 +22,10 @@ final class GroupHandler implements RequestDecoder {
     private static final ListenerName LISTENER_NAME = ListenerName.forSecurityProtocol(SecurityProtocol.PLAINTEXT);
 
     private final GroupService groups;
+    private final RefusalLog refusals;
 
-    GroupHandler(GroupService groups) {
+    GroupHandler(GroupService groups, RefusalLog refusals) {
+        this.refusals = refusals;
         this.groups = groups;
     }
 
@@ -33,17 +37,24 @@ final class GroupHandler implements RequestDecoder {
         request.read(new ByteBufferAccessor(body), version);
         RequestHeader header = new RequestHeader(
                 apiKey, version, Objects.requireNonNullElse(headerData.clientId(), ""), headerData.correlationId());
-        return exchange -> groups.handleRequest(
-                new RequestContext(
-                        header,
-                        "",
-                        exchange.getSession().getClientAddress(),
-                        KafkaPrincipal.ANONYMOUS,
-                        LISTENER_NAME,
-                        SecurityProtocol.PLAINTEXT,
-                        ClientInformation.EMPTY,
-                        false),
-                request,
-                exchange::sendResponse);
+        return exchange -> handleRequest(exchange, header, request);
+    }
+
+    private void handleRequest(Exchange exchange, RequestHeader header, ApiMessage request) {
+        if (request instanceof FindCoordinatorRequestData lookup
+                && lookup.keyType() == CoordinatorType.TRANSACTION.id()) {
+            // librdkafka retries the service's refusal until its timeout, without showing the message.
+            refusals.recordTransactionAttempt(exchange);
+        }
+        RequestContext context = new RequestContext(
+                header,
+                "",
+                exchange.getSession().getClientAddress(),
+                KafkaPrincipal.ANONYMOUS,
+                LISTENER_NAME,
+                SecurityProtocol.PLAINTEXT,
+                ClientInformation.EMPTY,
+                false);
+        groups.handleRequest(context, request, exchange::sendResponse);
     }
 }

@@ -24,11 +24,7 @@ final class InitProducerIdHandler {
 
     void handleRequest(Exchange exchange, InitProducerIdRequestData request) {
         if (request.transactionalId() != null) {
-            context.refusals()
-                    .recordRefusal(
-                            RefusalLog.Kind.TRANSACTION,
-                            () -> "refused " + exchange.describeClient()
-                                    + ": transactions are not supported; remove transactional.id");
+            context.refusals().recordTransactionAttempt(exchange);
             sendError(exchange, Errors.UNSUPPORTED_VERSION);
             return;
         }

@@ -46,7 +46,7 @@ public final class KafkaApi {
         sessions = new SessionRegistry(runtime, settings, replicas);
         registerDataApis();
         registerAdminApis();
-        GroupHandler groupHandler = new GroupHandler(groups);
+        GroupHandler groupHandler = new GroupHandler(groups, context.refusals());
         for (ApiKeys apiKey : GroupService.API_KEYS) {
             apis.registerDecoder(
                     apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);

@@ -42,6 +42,13 @@ final class RefusalLog {
         }
     }
 
+    void recordTransactionAttempt(Exchange exchange) {
+        recordRefusal(
+                Kind.TRANSACTION,
+                () -> "refused " + exchange.describeClient()
+                        + ": transactions are not supported; remove transactional.id");
+    }
+
     /** {@code message} can contain a client's text, so its control characters are replaced. */
     void recordRefusal(Kind kind, Supplier<String> message) {
         Objects.requireNonNull(counters.get(kind)).increment();

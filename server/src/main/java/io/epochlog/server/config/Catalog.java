@@ -165,7 +165,7 @@ public final class Catalog {
                 "produce.max.decompressed.bytes",
                 "maxDecompressedBytes",
                 createRange("bytes", KIB, GIB),
-                "What the compressed batches of one Produce request may expand to.");
+                "What one compressed batch may expand to.");
         api.expose(
                 "produce.max.pending.bytes",
                 "maxBrokerRequestBytes",
