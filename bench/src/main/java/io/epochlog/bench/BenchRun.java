@@ -127,7 +127,7 @@ public final class BenchRun {
                 context.names().runId(),
                 shard == null ? 0 : shard.index(),
                 shard == null ? 1 : shard.count(),
-                workload.properties(),
+                workload.getPublicProperties(),
                 context.statistics()
                         .export(
                                 clients.describe(),

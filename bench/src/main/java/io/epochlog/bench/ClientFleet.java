@@ -4,12 +4,14 @@ import io.epochlog.bench.client.ClientPool;
 import io.epochlog.bench.client.ConsumerTask;
 import io.epochlog.bench.client.ProducerTask;
 import io.epochlog.bench.client.RunContext;
+import io.epochlog.bench.client.light.LightClientPool;
 import io.epochlog.bench.client.stock.StockClientPool;
 import io.epochlog.bench.workload.ProducerSchedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 
 /** The clients of one process: selects this shard's tasks and distributes them over the client implementations. */
@@ -25,7 +27,10 @@ final class ClientFleet implements AutoCloseable {
         this.context = context;
         this.options = options;
         stockPool = new StockClientPool(context);
-        lightPool = stockPool;
+        lightPool = options.stockClientLimit() == BenchOptions.ALL_STOCK
+                ? stockPool
+                : new LightClientPool(
+                        context, options.shard() == null ? 1 : options.shard().count());
     }
 
     void startProducers() {
@@ -61,9 +66,7 @@ final class ClientFleet implements AutoCloseable {
 
     @Override
     public void close() {
-        try (ClientPool _ = stockPool) {
-            lightPool.close();
-        }
+        Stream.of(lightPool, stockPool).distinct().forEach(ClientPool::close);
     }
 
     private <T> void distribute(List<T> tasks, Consumer<List<T>> stockStarter, Consumer<List<T>> lightStarter) {

@@ -1,5 +1,6 @@
 package io.epochlog.bench;
 
+import io.epochlog.bench.client.light.LightClientPool;
 import io.epochlog.bench.cluster.CpuAffinity;
 import io.epochlog.bench.cluster.KafkaProgram;
 import io.epochlog.bench.cluster.SystemKind;
@@ -21,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record LocalBench(
         Path workDirectory, @Nullable Path kafkaLibraries, int stockClientLimit, Consumer<String> progress) {
+    /** Throws if the selected clients cannot run {@code workload}. */
+    public void checkSupported(Workload workload) {
+        if (stockClientLimit != BenchOptions.ALL_STOCK) {
+            LightClientPool.checkSupported(workload);
+        }
+    }
+
     /** Runs {@code workload} on a new cluster with the CPU lists and settings of {@code spec}. */
     public BenchReport runWorkload(Workload workload, SystemKind system, ClusterSpec spec) {
+        checkSupported(workload);
         NodeProgram program = system == SystemKind.EPOCHLOG
                 ? new EpochlogProgram()
                 : new KafkaProgram(

@@ -1,9 +1,9 @@
 package io.epochlog.bench;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochlog.bench.client.RunNames;
 import io.epochlog.bench.measure.Measurements;
 import io.epochlog.bench.report.BenchReport;
-import io.epochlog.bench.report.JsonFormat;
 import io.epochlog.bench.report.ReportBuilder;
 import io.epochlog.bench.verify.ShardMerger;
 import io.epochlog.bench.workload.Workload;
@@ -33,7 +33,7 @@ public final class ShardFiles {
         try (DataOutputStream output = new DataOutputStream(Files.newOutputStream(file))) {
             output.writeInt(MAGIC);
             output.writeInt(FORMAT_VERSION);
-            JsonFormat.createMapper().writeValue(new GZIPOutputStream(output, BUFFER_SIZE), result);
+            new ObjectMapper().writeValue(new GZIPOutputStream(output, BUFFER_SIZE), result);
 
         } catch (IOException e) {
             throw new BenchException("cannot write " + file, e);
@@ -84,7 +84,7 @@ public final class ShardFiles {
                 throw new BenchException(file + " has format version " + version + "; expected " + FORMAT_VERSION);
             }
             // Reading to the end makes the stream verify its checksum.
-            return JsonFormat.createMapper()
+            return new ObjectMapper()
                     .readValue(new GZIPInputStream(input, BUFFER_SIZE).readAllBytes(), ShardResult.class);
         } catch (IOException e) {
             throw new BenchException("cannot read " + file, e);

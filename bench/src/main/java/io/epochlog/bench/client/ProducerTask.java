@@ -40,6 +40,7 @@ public final class ProducerTask {
     public RecordIdentity takeNext() {
         RecordIdentity identity = schedule.takeNext();
         check.recordSend();
+        context.statistics().recordSend(identity, context.clock().getTimeUs());
         nextTimeUs = schedule.getNextTimeUs();
         return identity;
     }

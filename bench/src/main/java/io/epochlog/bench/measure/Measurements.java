@@ -16,6 +16,7 @@ public record Measurements(
         String clientDescription,
         List<byte[]> endToEndHistograms,
         List<byte[]> acknowledgementHistograms,
+        List<byte[]> sendDelayHistograms,
         List<Long> longestStallsUs,
         long acknowledgedBytes,
         @Nullable Replay replay,

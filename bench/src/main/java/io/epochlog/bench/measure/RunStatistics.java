@@ -14,6 +14,7 @@ public final class RunStatistics {
     private final long replayStartUs;
     private final LatencySeries endToEnd;
     private final LatencySeries acknowledgement;
+    private final LatencySeries sendDelay;
     private final StallTracker stalls;
     private final LongAdder acknowledgedBytes = new LongAdder();
     private final LongAdder replayedBytes = new LongAdder();
@@ -27,7 +28,12 @@ public final class RunStatistics {
         replayStartUs = warmupEndUs + (long) (1e6 * Objects.requireNonNullElse(schedule.replayAtSeconds(), 0.0));
         endToEnd = new LatencySeries(schedule.getLoadSeconds());
         acknowledgement = new LatencySeries(schedule.getLoadSeconds());
+        sendDelay = new LatencySeries(schedule.getLoadSeconds());
         stalls = new StallTracker(workload);
+    }
+
+    public void recordSend(RecordIdentity identity, long timeUs) {
+        sendDelay.recordLatency(identity.intendedTimeUs(), timeUs);
     }
 
     public void recordAcknowledgement(RecordIdentity identity, long timeUs) {
@@ -67,6 +73,7 @@ public final class RunStatistics {
                 clientDescription,
                 endToEnd.encode(),
                 acknowledgement.encode(),
+                sendDelay.encode(),
                 stalls.getLongestStallsUs(),
                 acknowledgedBytes.sum(),
                 replay,

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failures why the run failed; empty if it passed
  * @param rate acknowledged messages per second
- * @param worstWindowP99Ms the highest end-to-end p99 of the windows that no fault affects
+ * @param sendDelay how late records were passed to their producer: high if the clients are overloaded or blocked
+ * @param worstWindowP99Ms the highest end-to-end p99 of the windows that no fault affects; null if there is none
  * @param seconds the timeline, in windows of one second
  */
 public record BenchReport(
@@ -25,7 +26,8 @@ public record BenchReport(
         double megabytesPerSecond,
         LatencySummary endToEnd,
         LatencySummary acknowledgement,
-        double worstWindowP99Ms,
+        LatencySummary sendDelay,
+        @Nullable Double worstWindowP99Ms,
         double longestStallMs,
         List<Window> windows,
         List<FaultEffect> faults,

@@ -10,9 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +27,7 @@ public final class ReportBuilder {
     private final List<Measurements> shards;
     private final LatencySeries endToEnd;
     private final LatencySeries acknowledgement;
+    private final LatencySeries sendDelay;
 
     private ReportBuilder(Workload workload, List<Measurements> shards) {
         this.workload = workload;
@@ -36,7 +35,9 @@ public final class ReportBuilder {
         schedule = workload.schedule();
         endToEnd = new LatencySeries(schedule.getLoadSeconds());
         acknowledgement = new LatencySeries(schedule.getLoadSeconds());
+        sendDelay = new LatencySeries(schedule.getLoadSeconds());
         for (Measurements shard : shards) {
+            sendDelay.addEncoded(shard.sendDelayHistograms());
             endToEnd.addEncoded(shard.endToEndHistograms());
             acknowledgement.addEncoded(shard.acknowledgementHistograms());
         }
@@ -52,24 +53,22 @@ public final class ReportBuilder {
         List<BenchReport.Window> windows = createWindows(WINDOW_SECONDS);
         List<BenchReport.Window> seconds = createWindows(1);
         List<String> failures = findFailures(verification, windows, total.longestStallMs());
-        Map<String, String> publicProperties = new TreeMap<>(workload.properties());
-        publicProperties.replaceAll((key, value) ->
-                key.matches(".*\\.(password|jaas\\.config|keystore\\.key|secret)") ? "(hidden)" : value);
         return new BenchReport(
                 failures.isEmpty(),
                 failures,
-                publicProperties,
+                workload.getPublicProperties(),
                 shards.stream().map(Measurements::clientDescription).distinct().collect(Collectors.joining("; ")),
                 verification,
                 total.acknowledgement().count() / duration,
                 shards.stream().mapToLong(Measurements::acknowledgedBytes).sum() / 1e6 / duration,
                 total.endToEnd(),
                 total.acknowledgement(),
+                sendDelay.summarize(schedule.warmupSeconds(), schedule.getLoadSeconds()),
                 windows.stream()
                         .filter(window -> !window.hasFault())
-                        .mapToDouble(window -> window.endToEnd().p99Ms())
-                        .max()
-                        .orElse(0),
+                        .map(window -> window.endToEnd().p99Ms())
+                        .max(Comparator.naturalOrder())
+                        .orElse(null),
                 total.longestStallMs(),
                 windows,
                 schedule.faults().stream()

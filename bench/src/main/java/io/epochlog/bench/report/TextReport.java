@@ -43,6 +43,7 @@ public final class TextReport {
         appendLine("Throughput       %,.0f msg/s, %,.1f MB/s", report.rate(), report.megabytesPerSecond());
         appendLatency("End to end", report.endToEnd());
         appendLatency("Acknowledgement", report.acknowledgement());
+        appendLatency("Send delay", report.sendDelay());
         appendLine("Longest stall    %,.0f ms", report.longestStallMs());
         for (BenchReport.FaultEffect fault : report.faults()) {
             appendLine(

@@ -8,6 +8,7 @@ import java.util.Map;
  * What one shard observed of one partition, in about eight bytes per 256 offsets and observer.
  *
  * @param requiredEndOffset the highest acknowledged, delivered or listed end offset
+ * @param acknowledgedCount includes the acknowledgements without an offset, which are in no checksum
  * @param acknowledgedChecksums encoded {@link BlockChecksums} of this shard's acknowledgements
  * @param deliveredChecksums encoded {@link BlockChecksums} of the blocks that this shard received in full
  * @param exactBlocks fingerprints by block index, where a group's reading started or ended
@@ -17,6 +18,7 @@ import java.util.Map;
 public record PartitionDigest(
         int partitionIndex,
         int requiredEndOffset,
+        int acknowledgedCount,
         byte[] acknowledgedChecksums,
         byte[] deliveredChecksums,
         Map<Integer, byte[]> exactBlocks,

@@ -32,6 +32,7 @@ final class PartitionLedger {
 
     private int deliveredEndOffset;
     private int requiredEndOffset;
+    private int acknowledgedCount;
 
     PartitionLedger(Workload workload, int partitionIndex, boolean isSharded, ViolationLog violations) {
         this.workload = workload;
@@ -43,7 +44,23 @@ final class PartitionLedger {
         committedOffsets = new long[coverages.length];
     }
 
+    /** A log without duplicates or foreign records holds such a record only if it is as long as the acknowledged count. */
+    synchronized void recordAcknowledgementWithoutOffset() {
+        acknowledgedCount++;
+    }
+
+    static void checkAcknowledgedCount(
+            int partitionIndex, int acknowledgedCount, int endOffset, ViolationLog violations) {
+        if (acknowledgedCount > endOffset) {
+            violations.report(
+                    ViolationKind.LOST,
+                    partitionIndex,
+                    acknowledgedCount + " records were acknowledged but the log end offset is " + endOffset);
+        }
+    }
+
     synchronized void recordAcknowledgement(int offset, RecordIdentity identity, int fingerprint) {
+        acknowledgedCount++;
         requiredEndOffset = Math.max(requiredEndOffset, offset + 1);
         if (acknowledgedChecksums != null) {
             acknowledgedChecksums.add(
@@ -87,6 +104,7 @@ final class PartitionLedger {
     }
 
     synchronized void checkComplete() {
+        checkAcknowledgedCount(partitionIndex, acknowledgedCount, requiredEndOffset, violations);
         for (int groupIndex = 0; groupIndex < coverages.length; groupIndex++) {
             coverages[groupIndex].checkComplete(workload, groupIndex, partitionIndex, requiredEndOffset, violations);
         }
@@ -116,6 +134,7 @@ final class PartitionLedger {
         return new PartitionDigest(
                 partitionIndex,
                 requiredEndOffset,
+                acknowledgedCount,
                 Objects.requireNonNull(acknowledgedChecksums).encode(),
                 deliveredChecksums.encode(),
                 exactBlocks,

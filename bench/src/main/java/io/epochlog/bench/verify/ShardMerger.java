@@ -51,6 +51,7 @@ public final class ShardMerger {
         private final FingerprintTable exactFingerprints = new FingerprintTable();
         private final GroupCoverage[] coverages = new GroupCoverage[workload.getTotalGroupCount()];
         private int endOffset;
+        private int acknowledgedRecordCount;
 
         MergedPartition(int partitionIndex) {
             this.partitionIndex = partitionIndex;
@@ -59,6 +60,7 @@ public final class ShardMerger {
 
         void addDigest(PartitionDigest digest) {
             endOffset = Math.max(endOffset, digest.requiredEndOffset());
+            acknowledgedRecordCount += digest.acknowledgedCount();
             BlockChecksums shardAcknowledged = BlockChecksums.decode(digest.acknowledgedChecksums());
             for (int blockIndex = 0; blockIndex < shardAcknowledged.getBlockCount(); blockIndex++) {
                 FingerprintTable.BlockChecksum checksum = shardAcknowledged.getChecksum(blockIndex);
@@ -78,6 +80,15 @@ public final class ShardMerger {
         }
 
         void checkComplete() {
+            PartitionLedger.checkAcknowledgedCount(partitionIndex, acknowledgedRecordCount, endOffset, violations);
+            // Unacknowledged sends would explain a surplus; they fail the run by themselves.
+            if (endOffset > acknowledgedRecordCount && acknowledgedCount == sentCount) {
+                violations.report(
+                        ViolationKind.DUPLICATE,
+                        partitionIndex,
+                        "the log end offset is " + endOffset + " but only " + acknowledgedRecordCount
+                                + " records were sent");
+            }
             for (int groupIndex = 0; groupIndex < coverages.length; groupIndex++) {
                 coverages[groupIndex].checkComplete(workload, groupIndex, partitionIndex, endOffset, violations);
             }
@@ -113,17 +124,9 @@ public final class ShardMerger {
             int recordCount =
                     Math.min(FingerprintTable.BLOCK_SIZE, endOffset - blockIndex * FingerprintTable.BLOCK_SIZE);
             FingerprintTable.BlockChecksum expected = acknowledged.getChecksum(blockIndex);
-            if (delivered.count() < recordCount || delivered.equals(expected)) {
-                return;
-            }
-            if (expected.count() >= recordCount) {
+            // A block with fewer entries is covered by the checks of coverage and record count.
+            if (delivered.count() >= recordCount && expected.count() >= recordCount && !delivered.equals(expected)) {
                 report(ViolationKind.REPLACED, blockIndex, "hold other records than were acknowledged");
-            } else if (acknowledgedCount == sentCount) {
-                // Unacknowledged sends would explain the surplus; they fail the run by themselves.
-                report(
-                        ViolationKind.DUPLICATE,
-                        blockIndex,
-                        "hold " + recordCount + " records but " + expected.count() + " were acknowledged");
             }
         }
 

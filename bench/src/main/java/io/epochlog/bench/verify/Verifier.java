@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * record and group. Thread-safe. In a sharded run, {@link ShardMerger} completes the checks.
  */
 public final class Verifier {
+    private static final long NO_OFFSET = -1;
+
     private final Workload.Topology topology;
     private final RecordCodec codec;
     private final boolean isSharded;
@@ -108,12 +110,20 @@ public final class Verifier {
         return isValid;
     }
 
-    /** Checks one producer. Its acknowledgements come from one thread, in send order within each partition. */
+    /**
+     * Checks one producer, whose acknowledgements come from one thread. After a leader change they can arrive out of send
+     * order, because the old leader's connection is independent of the new one's.
+     */
     public final class ProducerCheck {
-        private final int[] acknowledgedEndOffsets;
+        /** By partition: the highest acknowledged sequence, or -1, and its offset. */
+        private final int[] lastSequences;
+
+        private final int[] lastOffsets;
 
         private ProducerCheck(int partitionCount) {
-            acknowledgedEndOffsets = new int[partitionCount];
+            lastSequences = new int[partitionCount];
+            lastOffsets = new int[partitionCount];
+            Arrays.fill(lastSequences, -1);
         }
 
         public void recordSend() {
@@ -124,23 +134,38 @@ public final class Verifier {
             failedCount.increment();
         }
 
+        /** {@code offset} is -1 after DUPLICATE_SEQUENCE_NUMBER; the record must then be in the log at any offset. */
         public void checkAcknowledgement(RecordIdentity identity, long offset) {
-            int partitionIndex = identity.partitionIndex();
-            if (checkOffsetRange(partitionIndex, offset)) {
-                int partition = topology.getIndexInTopic(partitionIndex);
-                if (offset < acknowledgedEndOffsets[partition]) {
-                    violations.report(
-                            ViolationKind.ORDER,
-                            partitionIndex,
-                            "producer " + identity.producerIndex() + " sequence " + identity.sequence()
-                                    + " was acknowledged at offset " + offset + " after offset "
-                                    + (acknowledgedEndOffsets[partition] - 1));
-                }
-                acknowledgedEndOffsets[partition] = (int) offset + 1;
-                ledgers[partitionIndex].recordAcknowledgement(
-                        (int) offset, identity, codec.computeFingerprint(identity));
+            PartitionLedger ledger = ledgers[identity.partitionIndex()];
+            if (offset == NO_OFFSET) {
+                ledger.recordAcknowledgementWithoutOffset();
+            } else if (checkOffsetRange(identity.partitionIndex(), offset)) {
+                checkOrder(identity, (int) offset);
+                ledger.recordAcknowledgement((int) offset, identity, codec.computeFingerprint(identity));
             }
             acknowledgedCount.increment();
+        }
+
+        private void checkOrder(RecordIdentity identity, int offset) {
+            int partition = topology.getIndexInTopic(identity.partitionIndex());
+            int lastSequence = lastSequences[partition];
+            boolean isLater = identity.sequence() > lastSequence;
+            if (lastSequence >= 0 && isLater != (offset > lastOffsets[partition])) {
+                violations.report(
+                        ViolationKind.ORDER,
+                        identity.partitionIndex(),
+                        "producer %d has sequence %d acknowledged at offset %d and sequence %d at offset %d"
+                                .formatted(
+                                        identity.producerIndex(),
+                                        lastSequence,
+                                        lastOffsets[partition],
+                                        identity.sequence(),
+                                        offset));
+            }
+            if (isLater) {
+                lastSequences[partition] = identity.sequence();
+                lastOffsets[partition] = offset;
+            }
         }
     }
 

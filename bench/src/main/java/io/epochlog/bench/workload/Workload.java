@@ -3,6 +3,7 @@ package io.epochlog.bench.workload;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,17 @@ public record Workload(
 
     /** Whether old records may be deleted during the run, so that a replay need not start at offset 0. */
     public boolean hasRetention() {
-        return topicSettings.keySet().stream().anyMatch(key -> key.startsWith("retention."));
+        return topicSettings.entrySet().stream()
+                .anyMatch(setting -> setting.getKey().startsWith("retention.")
+                        && !setting.getValue().equals("-1"));
+    }
+
+    /** Returns {@link #properties} with the values of client credentials hidden. */
+    public SortedMap<String, String> getPublicProperties() {
+        SortedMap<String, String> visible = new TreeMap<>(properties);
+        visible.replaceAll((key, value) ->
+                key.matches(".*\\.(password|jaas\\.config|keystore\\.key|secret)") ? "(hidden)" : value);
+        return visible;
     }
 
     /** Returns the number of groups including the replay group, whose index is {@code topology.groupCount}. */

@@ -42,7 +42,7 @@ import picocli.CommandLine.Spec;
         description =
                 "Run a workload in open loop and verify every record. Exits with 1 on a violation or a missed limit.",
         sortOptions = false,
-        subcommands = {BenchMergeCommand.class})
+        subcommands = {BenchCompareCommand.class, BenchMergeCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(45);
     private static final List<String> START_OPTIONS =

@@ -1,0 +1,93 @@
+package io.epochlog.bench.client.light;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refreshes one client's metadata on request, after a disconnect and at {@code metadata.max.age.ms}. The backoff between
+ * refreshes grows while they bring no new leader epoch. Owned by the client's event loop.
+ */
+final class MetadataUpdater {
+    private final ClientNetwork network;
+    private final MetadataCache cache;
+    private final List<String> topicNames;
+    /** Applies the current snapshot to the client's partitions and returns whether any epoch changed. */
+    private final BooleanSupplier applySnapshot;
+
+    private MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
+    private boolean isRequested = true;
+    private boolean isInFlight;
+    private int handledDisconnectCount;
+    private int unchangedCount;
+    private long backoffEndUs;
+    private long expiryTimeUs = ClientNetwork.NEVER;
+
+    MetadataUpdater(
+            ClientNetwork network, MetadataCache cache, List<String> topicNames, BooleanSupplier applySnapshot) {
+        this.network = network;
+        this.cache = cache;
+        this.topicNames = topicNames;
+        this.applySnapshot = applySnapshot;
+    }
+
+    MetadataSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    boolean hasAllTopics() {
+        return snapshot.getTopicCount() == topicNames.size();
+    }
+
+    void requestUpdate() {
+        isRequested = true;
+    }
+
+    /** Returns the leader's connection, or null after requesting a refresh if the leader is unknown. */
+    @Nullable
+    BrokerConnection findLeaderConnection(PartitionLeader leader) {
+        BrokerConnection connection = network.findConnection(leader.getNodeId());
+        isRequested |= connection == null;
+        return connection;
+    }
+
+    /** Call last in a poll, so that it sees the poll's requests for a refresh. */
+    void poll() {
+        if (handledDisconnectCount != network.getDisconnectCount()) {
+            handledDisconnectCount = network.getDisconnectCount();
+            isRequested = true;
+        }
+        if (isInFlight || !network.isDue(isRequested ? backoffEndUs : expiryTimeUs)) {
+            return;
+        }
+        BrokerConnection connection = network.selectLeastLoaded();
+        if (connection != null) {
+            isInFlight = true;
+            connection.sendRaw(
+                    MetadataRequest.Builder.forTopicNames(topicNames, false),
+                    this::handleResponse,
+                    () -> finishAttempt(false));
+        }
+    }
+
+    private void handleResponse(ByteBuffer body, short version) {
+        MetadataSnapshot received = cache.decode(topicNames, body, version);
+        isRequested = received.getTopicCount() < topicNames.size()
+                || received.getBrokers().isEmpty();
+        if (!isRequested) {
+            snapshot = received;
+            network.replaceBrokers(received.getBrokers());
+            expiryTimeUs =
+                    ClientNetwork.getTimeUs() + 1000 * network.getSettings().metadataMaxAgeMs();
+        }
+        finishAttempt(!isRequested && applySnapshot.getAsBoolean());
+    }
+
+    private void finishAttempt(boolean hasChanged) {
+        isInFlight = false;
+        unchangedCount = hasChanged ? 0 : unchangedCount + 1;
+        backoffEndUs = network.computeRetryTimeUs(Math.max(0, unchangedCount - 1));
+    }
+}

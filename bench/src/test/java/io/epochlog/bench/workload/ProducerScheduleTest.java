@@ -1,0 +1,75 @@
+package io.epochlog.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.epochlog.bench.TestWorkloads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.junit.jupiter.api.Test;
+
+class ProducerScheduleTest {
+    @Test
+    void arrivalsArePoissonAtTheProducersShareOfTheRate() {
+        List<RecordIdentity> records = takeAll(0);
+        assertThat((double) records.size()).isCloseTo(15_000, within(500.0));
+        long longGapCount = IntStream.range(1, records.size())
+                .filter(index -> records.get(index).intendedTimeUs()
+                                - records.get(index - 1).intendedTimeUs()
+                        > 2000)
+                .count();
+        assertThat((double) longGapCount / records.size()).isCloseTo(Math.exp(-1), within(0.02));
+    }
+
+    @Test
+    void burstsMultiplyTheRate() {
+        List<RecordIdentity> records = takeAll(0, "burst=10:1:9");
+        double burstCount = (double) records.stream()
+                .filter(record -> record.intendedTimeUs() % 10_000_000 < 1_000_000)
+                .count();
+        assertThat(burstCount).isCloseTo(13_500, within(500.0));
+        assertThat(records.size() - burstCount).isCloseTo(13_500, within(500.0));
+    }
+
+    @Test
+    void keysFollowZipfAndSizesFollowTheirWeights() {
+        List<RecordIdentity> records = takeAll(0, "zipf_exponent=1", "value_sizes=50:3,500:1");
+        Map<Integer, Long> keyCounts =
+                records.stream().collect(Collectors.groupingBy(RecordIdentity::keyIndex, Collectors.counting()));
+        assertThat((double) keyCounts.get(0) / keyCounts.get(3)).isCloseTo(4, within(0.6));
+        assertThat((double) records.stream()
+                                .filter(record -> record.valueSize() == 500)
+                                .count()
+                        / records.size())
+                .isCloseTo(0.25, within(0.02));
+    }
+
+    @Test
+    void producerStaysOnItsTopicAndPartitionsLikeTheJavaClient() {
+        // Topic 1 of 2 has three of the seven partitions.
+        assertThat(takeAll(1, "topics=2", "partitions_per_broker=7"))
+                .allSatisfy(record -> assertThat(record.partitionIndex())
+                        .isEqualTo(2 * BuiltInPartitioner.partitionForKey(RecordCodec.encodeKey(record.keyIndex()), 3)
+                                + 1));
+    }
+
+    @Test
+    void scheduleDependsOnlyOnSeedAndProducer() {
+        assertThat(takeAll(0)).isEqualTo(takeAll(0)).isNotEqualTo(takeAll(0, "seed=2"));
+        assertThat(takeAll(1).getFirst().intendedTimeUs())
+                .isNotEqualTo(takeAll(0, "seed=2").getFirst().intendedTimeUs());
+    }
+
+    private static List<RecordIdentity> takeAll(int producerIndex, String... overrides) {
+        ProducerSchedule schedule = new ProducerSchedule(TestWorkloads.createWorkload(overrides), producerIndex);
+        List<RecordIdentity> records = new ArrayList<>();
+        while (schedule.getNextTimeUs() != ProducerSchedule.FINISHED) {
+            records.add(schedule.takeNext());
+        }
+        return records;
+    }
+}
