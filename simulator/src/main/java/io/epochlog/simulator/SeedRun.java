@@ -2,6 +2,7 @@ package io.epochlog.simulator;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.Invariants;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.client.ClientActor;
@@ -79,6 +80,8 @@ public final class SeedRun {
             checkFailover();
             awaitQuiescence();
         }
+        Invariants.checkState(
+                cluster.getCount("group_unexpected_errors_total") == 0, "a group coordinator failed; see --log");
     }
 
     private Map<String, String> drawTopicSettings() {

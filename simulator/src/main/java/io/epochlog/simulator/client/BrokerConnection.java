@@ -31,6 +31,7 @@ final class BrokerConnection implements ClientConnection {
     private final Simulation simulation;
     private final SimulatedBroker broker;
     private final LongSupplier delayNanos;
+    private final Runnable closeListener;
     private final ClientSession session;
     private final Deque<Call> callsAtBroker = new ArrayDeque<>();
     private final Deque<Call> callsAtClient = new ArrayDeque<>();
@@ -40,7 +41,8 @@ final class BrokerConnection implements ClientConnection {
     private boolean closedAtClient;
     private boolean closedAtBroker;
 
-    BrokerConnection(Simulation simulation, SimulatedBroker broker, LongSupplier delayNanos) {
+    BrokerConnection(Simulation simulation, SimulatedBroker broker, LongSupplier delayNanos, Runnable closeListener) {
+        this.closeListener = closeListener;
         this.simulation = simulation;
         this.broker = broker;
         this.delayNanos = delayNanos;
@@ -72,6 +74,7 @@ final class BrokerConnection implements ClientConnection {
     void abort() {
         if (!closedAtClient) {
             closedAtClient = true;
+            closeListener.run();
             deliverToBroker(this::close);
             while (!callsAtClient.isEmpty()) {
                 completeCall(null);

@@ -21,6 +21,7 @@ public final class SimulatedClient {
     private final Map<Integer, KnownLeader> leaders = new HashMap<>();
     private int refreshesInFlight;
     private long lastRefreshMs;
+    private int lastFailedBrokerId = -1;
     private boolean unreliable;
 
     public SimulatedClient(SimulatedCluster cluster, String topicName) {
@@ -40,8 +41,12 @@ public final class SimulatedClient {
         this.unreliable = unreliable;
     }
 
+    /** Like stock clients, prefers a broker whose connection has not just failed. */
     public int pickBrokerId() {
-        return simulation.getRandom().nextInt(cluster.getBrokerIds().size());
+        List<Integer> brokerIds = cluster.getBrokerIds().stream()
+                .filter(id -> id != lastFailedBrokerId)
+                .toList();
+        return brokerIds.get(simulation.getRandom().nextInt(brokerIds.size()));
     }
 
     /** Returns the presumed leader; without one, it starts a refresh. */
@@ -93,7 +98,8 @@ public final class SimulatedClient {
                 simulation.scheduleMs(1, () -> handler.handleResponse(null));
                 return;
             }
-            connection = new BrokerConnection(simulation, broker, this::drawDelayNanos);
+            connection =
+                    new BrokerConnection(simulation, broker, this::drawDelayNanos, () -> lastFailedBrokerId = brokerId);
             connections.put(brokerId, connection);
         }
         connection.sendRequest(request, (short) version, (ResponseHandler<ApiMessage>) handler);
