@@ -46,6 +46,18 @@ time on a loaded machine, so compare the real times only roughly.
 **Heartbeat interval by group size and activity.** With Kafka's fixed 5 s, four members were not balanced
 after 10 s; with ours they are within 1 s. The large group took 10 s either way.
 
+## With real processes
+
+One run with a throwaway protocol client: three brokers, 40,000 partitions of three replicas, three KIP-848
+groups of 10,000 members on different coordinators, 20 members per connection, no produce traffic. The
+32-core machine had a load average of 400 to 680 from other work. Every member held exactly four partitions
+22.8 s after the start. In the next 30 s, 181,923 commits succeeded and none failed (p50 46 ms, p99 823 ms,
+waiting for the shared connection included). Each group thread used 11 s of CPU in all.
+
+confluent-kafka 2.14.0 got its first assignment in 0.3 s (KIP-848) and 0.6 s (classic), and in 1.6 s as the
+cluster's first group, which creates the offsets topic and loads the library. kafka-python 2.3.0 (also
+with `api_version=(0, 11)`) and KafkaJS consumed, committed and read their offsets back.
+
 ## Wrong guesses and library findings
 
 - We expected the assignor to dominate. It is 3% to 8% of the profile. With 400 topics a third of the time
