@@ -36,6 +36,9 @@ final class TestClient implements ClientConnection {
     private final ArrayDeque<RequestHeaderData> expectedHeaders = new ArrayDeque<>();
     private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
     private int nextCorrelationId;
+    /** Runs after each response has arrived. */
+    Runnable responseListener = () -> {};
+
     boolean closed;
     boolean readingPaused;
 
@@ -170,6 +173,7 @@ final class TestClient implements ClientConnection {
         assertThat(frame.remaining()).isZero();
         assertThat(frame.flip().getInt()).isEqualTo(response.getSizeBytes() - Integer.BYTES);
         responses.addLast(frame);
+        responseListener.run();
     }
 
     @Override

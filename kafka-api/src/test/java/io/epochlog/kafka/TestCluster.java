@@ -43,9 +43,13 @@ final class TestCluster {
     }
 
     TestCluster(KafkaApiSettings settings) {
+        this(settings, StorageSettings.TINY);
+    }
+
+    TestCluster(KafkaApiSettings settings, StorageSettings storageSettings) {
         for (int brokerId = 1; brokerId <= 3; brokerId++) {
             NodeRuntime runtime = simulation.getNode(brokerId).start();
-            runtime.loop().execute(() -> startBroker(runtime, settings));
+            runtime.loop().execute(() -> startBroker(runtime, settings, storageSettings));
         }
         simulation.runUntil(
                 () -> brokers.size() == 3
@@ -105,10 +109,10 @@ final class TestCluster {
                 2_000);
     }
 
-    private void startBroker(NodeRuntime runtime, KafkaApiSettings settings) {
+    private void startBroker(NodeRuntime runtime, KafkaApiSettings settings, StorageSettings storageSettings) {
         LogStore store;
         try {
-            store = WalLogStore.open(runtime, StorageSettings.TINY);
+            store = WalLogStore.open(runtime, storageSettings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
