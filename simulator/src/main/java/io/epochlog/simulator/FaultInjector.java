@@ -114,9 +114,7 @@ final class FaultInjector {
             case ROLLED_BACK_DISK -> rollBackDisk(node);
             case BIT_FLIP -> {
                 latentDamage = true;
-                node.getDisk()
-                        .flipRandomBit("")
-                        .ifPresent(path -> cluster.getTimeline().recordEvent(null, "flipped a bit of " + path));
+                cluster.flipBit(nodeId);
             }
             case REASSIGNMENT -> reassignPartition();
             case FORCED_ELECTION -> forceElection(pickPartitionId());

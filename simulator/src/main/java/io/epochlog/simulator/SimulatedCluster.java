@@ -12,15 +12,18 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -36,6 +39,7 @@ public final class SimulatedCluster {
     private final List<Integer> brokerIds = new ArrayList<>();
     private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
     private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
+    private final Set<Integer> damagedNodeIds = new HashSet<>();
     private final List<Consumer<Integer>> stopListeners = new ArrayList<>();
 
     public SimulatedCluster(Simulation simulation, int brokerCount, NodeSettings settings) {
@@ -132,7 +136,20 @@ public final class SimulatedCluster {
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            } catch (OperatorException e) {
+                if (!damagedNodeIds.remove(nodeId)) {
+                    throw e;
+                }
+                simulation.scheduleMs(0, () -> replaceDisk(nodeId));
             }
+        });
+    }
+
+    /** Flips a bit of the node's disk. If the node later refuses to start, its disk is replaced by an empty one. */
+    public void flipBit(int nodeId) {
+        simulation.getNode(nodeId).getDisk().flipRandomBit("").ifPresent(path -> {
+            damagedNodeIds.add(nodeId);
+            timeline.recordEvent(null, "flipped a bit of " + path);
         });
     }
 
@@ -197,6 +214,13 @@ public final class SimulatedCluster {
         return listNodeIds().stream()
                 .mapToLong(nodeId -> simulation.getNode(nodeId).getMetrics().getCount(counterName))
                 .sum();
+    }
+
+    private void replaceDisk(int nodeId) {
+        timeline.recordEvent(null, "node " + nodeId + " refuses its damaged disk, which is replaced");
+        simulation.getNode(nodeId).kill();
+        simulation.getNode(nodeId).getDisk().wipe();
+        startNode(nodeId);
     }
 
     private boolean isPartitionHealthy(MetadataImage image, PartitionId partitionId, PartitionState state) {
