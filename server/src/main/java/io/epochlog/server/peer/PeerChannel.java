@@ -72,8 +72,8 @@ final class PeerChannel implements PeerConnection {
 
     /** Installs the pipeline. A TLS handler belongs in front of it. */
     void attachChannel(Channel socketChannel) {
-        channel = socketChannel;
         Sockets.configureChannel(socketChannel, MAX_READS_PER_EVENT);
+        channel = socketChannel;
         socketChannel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
         socketChannel.pipeline().addLast(new Decoder());
     }
