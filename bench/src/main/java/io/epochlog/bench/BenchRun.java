@@ -131,7 +131,7 @@ public final class BenchRun {
                 context.statistics()
                         .export(
                                 clients.describe(),
-                                resources.getResources(),
+                                resources.getResources(workload.schedule().durationSeconds()),
                                 context.errors().getErrors()),
                 context.verifier().finish(),
                 context.verifier().createDigests());

@@ -16,11 +16,19 @@ public final class ResourceSampler {
     private final List<ProcessMonitor> controllers = new ArrayList<>();
     private final ProcessMonitor clients = new ProcessMonitor();
 
+    private long firstSampleNanos;
+    private long lastSampleNanos;
+    private int sampleCount;
+
     public ResourceSampler(@Nullable LocalCluster cluster) {
         this.cluster = cluster;
     }
 
     public void sample() {
+        lastSampleNanos = System.nanoTime();
+        if (sampleCount++ == 0) {
+            firstSampleNanos = lastSampleNanos;
+        }
         clients.sample(OptionalLong.of(ProcessHandle.current().pid()));
         if (cluster != null) {
             sampleAll(cluster, cluster.getBrokers(), brokers);
@@ -28,11 +36,13 @@ public final class ResourceSampler {
         }
     }
 
-    public Measurements.Resources getResources() {
+    /** Scales CPU time to {@code durationSeconds}, because an overloaded process takes its samples late. */
+    public Measurements.Resources getResources(int durationSeconds) {
+        double scale = durationSeconds * 1e9 / Math.max(1, lastSampleNanos - firstSampleNanos);
         return new Measurements.Resources(
-                brokers.stream().map(ProcessMonitor::getUsage).toList(),
-                controllers.stream().map(ProcessMonitor::getUsage).toList(),
-                clients.getUsage());
+                brokers.stream().map(monitor -> monitor.getUsage(scale)).toList(),
+                controllers.stream().map(monitor -> monitor.getUsage(scale)).toList(),
+                clients.getUsage(scale));
     }
 
     private static void sampleAll(LocalCluster cluster, List<NodeSpec> nodes, List<ProcessMonitor> monitors) {

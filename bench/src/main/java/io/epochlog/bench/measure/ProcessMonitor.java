@@ -36,8 +36,8 @@ public final class ProcessMonitor {
                 });
     }
 
-    public ProcessUsage getUsage() {
-        return new ProcessUsage(totalCpuTime.toNanos() / 1e9, peakRssBytes);
+    public ProcessUsage getUsage(double cpuTimeScale) {
+        return new ProcessUsage(cpuTimeScale * totalCpuTime.toNanos() / 1e9, peakRssBytes);
     }
 
     /** Returns the first word of a field of /proc/PID/status, or empty if the process has exited. */

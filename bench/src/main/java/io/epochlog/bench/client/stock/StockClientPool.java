@@ -4,18 +4,16 @@ import io.epochlog.bench.client.ClientPool;
 import io.epochlog.bench.client.ConsumerTask;
 import io.epochlog.bench.client.ProducerTask;
 import io.epochlog.bench.client.RunContext;
-import io.epochlog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Unmodified Kafka Java clients: a thread for each consumer, and a few pacing threads for all producers. */
+/**
+ * Unmodified Kafka Java clients with one application thread each. A thread that served several producers would get too
+ * small a share of the CPU among the clients' thousands of threads, and one blocked producer would delay the others.
+ */
 public final class StockClientPool implements ClientPool {
-    /** A pacing thread sends at most about this many records per second, which takes a fraction of a core. */
-    private static final int RATE_PER_PACER = 10_000;
-
     private final RunContext context;
-    private final List<ProducerPacer> pacers = new ArrayList<>();
-    private final List<StockConsumer> consumers = new ArrayList<>();
+    private final List<Runnable> stopRequests = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
 
     public StockClientPool(RunContext context) {
@@ -24,18 +22,13 @@ public final class StockClientPool implements ClientPool {
 
     @Override
     public void startProducers(List<ProducerTask> tasks) {
-        Workload workload = context.workload();
-        double rate =
-                workload.traffic().rate() * tasks.size() / workload.topology().producerCount();
-        double largeValueFactor = Math.max(1, workload.traffic().getMaxValueSize() / 16_384.0);
-        int pacerCount = (int) Math.min(tasks.size(), Math.ceil(rate * largeValueFactor / RATE_PER_PACER));
-        for (int pacerIndex = 0; pacerIndex < pacerCount; pacerIndex++) {
-            ProducerPacer pacer = new ProducerPacer(
-                    context,
-                    tasks.subList(
-                            pacerIndex * tasks.size() / pacerCount, (pacerIndex + 1) * tasks.size() / pacerCount));
-            pacers.add(pacer);
-            pacer.start("bench-pacer-" + pacerIndex);
+        for (ProducerTask task : tasks) {
+            StockProducer producer = new StockProducer(context, task);
+            Thread thread = startThread("bench-producer-" + task.getProducerIndex(), producer);
+            stopRequests.add(() -> {
+                producer.requestStop();
+                thread.interrupt();
+            });
         }
     }
 
@@ -43,26 +36,25 @@ public final class StockClientPool implements ClientPool {
     public void startConsumers(List<ConsumerTask> tasks) {
         for (ConsumerTask task : tasks) {
             StockConsumer consumer = new StockConsumer(context, task);
-            consumers.add(consumer);
-            threads.add(Thread.ofPlatform()
-                    .daemon()
-                    .name("bench-consumer-" + task.getGroupIndex() + "-" + task.getConsumerIndex())
-                    .start(consumer));
+            startThread("bench-consumer-" + task.getGroupIndex() + "-" + task.getConsumerIndex(), consumer);
+            stopRequests.add(consumer::requestStop);
         }
     }
 
     @Override
     public void close() {
-        consumers.forEach(StockConsumer::requestStop);
+        stopRequests.forEach(Runnable::run);
         try {
-            for (ProducerPacer pacer : pacers) {
-                pacer.stop();
-            }
             for (Thread thread : threads) {
                 thread.join();
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private Thread startThread(String name, Runnable client) {
+        threads.add(Thread.ofPlatform().daemon().name(name).start(client));
+        return threads.getLast();
     }
 }
