@@ -36,3 +36,11 @@ Shutdown hooks do not run after SIGKILL, which is how a build tool ends a test J
 Binding port 0 and closing it gives ephemeral ports, which an outgoing connection can take while a killed node is down.
 Test clusters use 10000 to 19999 instead. To keep concurrent builds apart, a range holds the UDP ports of the same
 numbers: that is a lock that needs no file, ends with its process, and does not block the TCP listeners.
+
+## What the first system tests found
+
+- A controller started on another cluster's data directory joined the quorum. Node IDs and voter IDs matched, since every
+  local cluster uses the same ones, and Raft compares only terms and indexes. Voters now store the committed cluster ID
+  and ignore a peer that reports another (`ClusterIdGuard`).
+- The broker failure test reported two order violations. They were in the order of acknowledgements, not in the log: the
+  consumers' check found none. The checker now compares offsets with sequence numbers.

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,11 @@ public final class ControllerNode {
             appliedIndex = index;
             deltaLog.clearDeltas();
             metadataService.answerWaitingFetches();
+        }
+
+        @Override
+        public @Nullable UUID getClusterId() {
+            return getImage().getClusterId();
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -69,6 +70,10 @@ final class AsyncStore implements RaftStore {
 
     void persistTerm(int term) {
         queueWrite(() -> logFile.appendRecord(new FileRecord.Term(term)));
+    }
+
+    void persistClusterId(UUID clusterId) {
+        queueWrite(() -> logFile.appendRecord(new FileRecord.ClusterId(clusterId)));
     }
 
     /** Serializes and writes a snapshot of the local log. Later writes do not wait for it. */

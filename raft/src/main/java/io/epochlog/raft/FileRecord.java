@@ -3,6 +3,7 @@ package io.epochlog.raft;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The records of the log file and the snapshot file. */
@@ -25,4 +26,8 @@ sealed interface FileRecord {
 
     @WireTag(5)
     record SnapshotBytes(ByteBuffer bytes) implements FileRecord {}
+
+    /** The committed cluster ID, in the log file. */
+    @WireTag(6)
+    record ClusterId(UUID clusterId) implements FileRecord {}
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class LogFile {
     private final List<FileRecord.Entry> entries = new ArrayList<>();
     private LogPosition base = LogPosition.EMPTY;
     private int term;
+    private @Nullable UUID clusterId;
     private @Nullable RecordFile file;
 
     LogFile(Disk disk, QuorumConfig config) {
@@ -57,7 +59,7 @@ final class LogFile {
         moveBase(snapshot.position());
         term = Math.max(term, snapshot.position().term());
         rewriteFile();
-        return new RecoveredState(term, snapshot, List.copyOf(entries), damaged);
+        return new RecoveredState(term, snapshot, List.copyOf(entries), damaged, clusterId);
     }
 
     void appendRecord(FileRecord record) throws IOException {
@@ -83,6 +85,7 @@ final class LogFile {
                 checkIdentity(start);
                 base = start.base();
             }
+            case FileRecord.ClusterId cluster -> clusterId = cluster.clusterId();
             case FileRecord.Term current -> term = current.term();
             case FileRecord.Entry entry -> {
                 long keptCount = entry.position().index() - base.index() - 1;
@@ -126,6 +129,9 @@ final class LogFile {
         }
         List<FileRecord> records = new ArrayList<>();
         records.add(new FileRecord.LogStart(config.localId(), config.getVoterIds(), base));
+        if (clusterId != null) {
+            records.add(new FileRecord.ClusterId(clusterId));
+        }
         records.add(new FileRecord.Term(term));
         records.addAll(entries);
         file = RecordFile.replaceFile(disk, PATH, records);

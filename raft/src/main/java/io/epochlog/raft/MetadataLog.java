@@ -1,7 +1,9 @@
 package io.epochlog.raft;
 
 import java.nio.ByteBuffer;
+import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log that the three controllers replicate. Entries are opaque bytes. All calls and callbacks happen on the state
@@ -42,5 +44,10 @@ public interface MetadataLog {
         void handleActivation();
 
         void handleDeactivation();
+
+        /** Returns the cluster ID in the applied state, or null if it has none yet. It never changes once set. */
+        default @Nullable UUID getClusterId() {
+            return null;
+        }
     }
 }

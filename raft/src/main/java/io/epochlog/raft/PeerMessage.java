@@ -5,6 +5,7 @@ import io.epochlog.runtime.network.Endpoint;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between voters. The sequence numbers are MicroRaft's, which a response copies from its request. */
@@ -15,8 +16,13 @@ sealed interface PeerMessage {
 
     /** The heartbeat, and the report that a starting voter waits for. {@code leaderId} is -1 if unknown. */
     @WireTag(2)
-    record Status(boolean joined, int term, LogPosition lastPosition, int leaderId, boolean syncing)
-            implements PeerMessage {}
+    record Status(
+            boolean joined,
+            int term,
+            LogPosition lastPosition,
+            int leaderId,
+            boolean syncing,
+            @Nullable UUID clusterId) implements PeerMessage {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +27,12 @@ public final class RaftMetadataLog implements MetadataLog {
     private static final long WAIT_REPORT_INTERVAL_MS = 10_000;
 
     private final VoterContext context;
+    private final ClusterIdGuard clusterIdGuard;
     private @Nullable RecoveredState recovered;
     private @Nullable JoinedVoter voter;
 
     private RaftMetadataLog(NodeRuntime runtime, QuorumConfig config, Listener listener) {
+        clusterIdGuard = new ClusterIdGuard(config);
         context = new VoterContext(
                 runtime, config, listener, new AsyncStore(runtime, config), new CatchUpGuard(config), new TreeMap<>());
     }
@@ -94,6 +97,7 @@ public final class RaftMetadataLog implements MetadataLog {
     private void connectToPeers(RecoveredState state) {
         NodeRuntime runtime = context.runtime();
         recovered = state;
+        clusterIdGuard.setClusterId(state.clusterId());
         runtime.metrics()
                 .createCounter("raft_damaged_starts_total", "Starts that found a damaged log or snapshot")
                 .add(state.damaged() ? 1 : 0);
@@ -127,6 +131,11 @@ public final class RaftMetadataLog implements MetadataLog {
     }
 
     private void handleTick() {
+        UUID committedId = context.listener().getClusterId();
+        if (committedId != null && clusterIdGuard.getClusterId() == null) {
+            clusterIdGuard.setClusterId(committedId);
+            context.store().persistClusterId(committedId);
+        }
         if (voter != null) {
             voter.handleTick();
         }
@@ -169,6 +178,14 @@ public final class RaftMetadataLog implements MetadataLog {
                             .map(PeerLink::describeState)
                             .toList());
         }
+        for (int peerId : context.config().getPeerIds()) {
+            if (clusterIdGuard.isForeignPeer(peerId)) {
+                LOGGER.warn(
+                        "Ignoring voterId={}, whose data is not of clusterId={}",
+                        peerId,
+                        clusterIdGuard.getClusterId());
+            }
+        }
         for (int lostId : context.config().settings().lostVoterIds()) {
             if (lostId != context.config().localId() && context.getLink(lostId).isResponsive()) {
                 LOGGER.warn("voterId={} responds; remove it from controller.lost.voters", lostId);
@@ -185,14 +202,20 @@ public final class RaftMetadataLog implements MetadataLog {
                         voter.getState().term(),
                         voter.getLastPosition(),
                         getLeaderId(),
-                        context.store().hasPendingWrites());
+                        context.store().hasPendingWrites(),
+                        clusterIdGuard.getClusterId());
             }
             RecoveredState state = Objects.requireNonNull(recovered);
-            return new PeerMessage.Status(false, state.term(), state.getLastPosition(), -1, false);
+            return new PeerMessage.Status(
+                    false, state.term(), state.getLastPosition(), -1, false, clusterIdGuard.getClusterId());
         }
 
         @Override
         public void handleStatus(int peerId, PeerMessage.Status status) {
+            clusterIdGuard.recordReport(peerId, status.clusterId());
+            if (clusterIdGuard.isForeignPeer(peerId)) {
+                return;
+            }
             context.guard().recordReport(peerId, status);
             joinQuorumIfReported();
             if (voter != null) {
@@ -202,7 +225,7 @@ public final class RaftMetadataLog implements MetadataLog {
 
         @Override
         public void handleMessage(int peerId, PeerMessage message) {
-            if (voter != null) {
+            if (voter != null && !clusterIdGuard.isForeignPeer(peerId)) {
                 voter.handleMessage(peerId, message);
             }
         }

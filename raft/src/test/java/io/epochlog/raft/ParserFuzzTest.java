@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -54,7 +55,7 @@ class ParserFuzzTest {
         RandomGenerator random = new SplittableRandom(1);
         List<PeerMessage> messages = new ArrayList<>(RAFT_MESSAGES);
         messages.add(new PeerMessage.Hello(List.of(1, 2, 3), new Endpoint("a", 1)));
-        messages.add(new PeerMessage.Status(true, 3, BASE, -1, false));
+        messages.add(new PeerMessage.Status(true, 3, BASE, -1, false, new UUID(1, 2)));
         int rejectedCount = 0;
         for (int iteration = 0; iteration < 50_000; iteration++) {
             try {

@@ -47,7 +47,7 @@ class DataDirectoryTest {
         cluster.killNode(1);
         runServer(cluster, 1, directory).assertFailure(EXIT_CODE, directory.toString(), "in use");
         cluster.killNode(0);
-        runServer(cluster, 1, directory).assertFailure(EXIT_CODE, "node.id");
+        runServer(cluster, 1, directory).assertFailure(EXIT_CODE, "belongs to nodeId=0", "nodeId=1");
         checkRecords();
     }
 
@@ -59,7 +59,7 @@ class DataDirectoryTest {
                 cluster.killNode(nodeId);
                 other.getCluster().killNode(nodeId);
                 runServer(other.getCluster(), nodeId, cluster.getDirectory().getDataDirectory(nodeId))
-                        .assertFailure(EXIT_CODE, "cluster");
+                        .assertFailure(EXIT_CODE, "belongs to clusterId=");
             }
             other.getCluster().startCluster();
         }
