@@ -5,8 +5,10 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +38,7 @@ final class Follower implements Role {
         this.replica = replica;
         this.state = state;
         log = replica.getLog();
-        phase = new Searching(new TruncationSearch(
-                log.getEpochHistory(), log.getLogEndOffset(), context.settings().lookupEpochCount()));
+        phase = createSearch();
     }
 
     @Override
@@ -90,6 +91,9 @@ final class Follower implements Role {
             session.sendRequest(this);
         } else if (search.getResult().equals(log.getEndPosition())) {
             beginFetching();
+        } else if (isInsideBatch(search.getResult().offset())) {
+            phase = createSearch();
+            throw createPhaseError("an epoch end at " + search.getResult() + ", inside a batch,");
         } else {
             context.metrics().multiRoundTruncations.add(search.getRoundCount() > 1 ? 1 : 0);
             truncateLog(search.getResult());
@@ -125,6 +129,20 @@ final class Follower implements Role {
         }
         context.metrics().snapshotInstalls.increment();
         log.installSnapshot(snapshot, false, beginRewrite());
+    }
+
+    private Searching createSearch() {
+        return new Searching(new TruncationSearch(
+                log.getEpochHistory(), log.getLogEndOffset(), context.settings().lookupEpochCount()));
+    }
+
+    /** Sees only batches that are in memory, which is where an uncommitted tail is. */
+    private boolean isInsideBatch(long offset) {
+        if (offset < log.getLogStartOffset() || offset >= log.getLogEndOffset()) {
+            return false;
+        }
+        ByteBuffer batch = log.readCached(offset, log.getLogEndOffset(), 0);
+        return batch != null && BatchHeader.getBaseOffset(batch, batch.position()) != offset;
     }
 
     private void truncateLog(LogPosition position) {

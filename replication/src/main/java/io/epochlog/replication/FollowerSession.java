@@ -7,6 +7,7 @@ import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.runtime.PacedTask;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
@@ -193,6 +194,9 @@ final class FollowerSession {
         }
 
         private void handleSnapshotPart(LeaderMessage.SnapshotPart part) {
+            if (!part.isIntact()) {
+                throw new MalformedDataException("a snapshot part of handle=" + part.handle() + " fails its CRC");
+            }
             byte[] partBytes = new byte[part.bytes().remaining()];
             part.bytes().get(partBytes);
             snapshotBytes.writeBytes(partBytes);

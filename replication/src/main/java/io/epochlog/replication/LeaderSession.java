@@ -128,7 +128,7 @@ final class LeaderSession {
             int length = Math.min(SNAPSHOT_PART_BYTES, bytes.limit() - position);
             boolean last = position + length == bytes.limit();
             connection.send(LeaderMessage.CODEC.encode(
-                    new LeaderMessage.SnapshotPart(handle, bytes.slice(position, length), last)));
+                    LeaderMessage.SnapshotPart.createPart(handle, bytes.slice(position, length), last)));
         }
     }
 
@@ -156,6 +156,7 @@ final class LeaderSession {
         if (!fetch.lookups().isEmpty()) {
             context.metrics().lookupRequests.increment();
             context.metrics().lookupPartitions.add(fetch.lookups().size());
+            fetch.lookups().forEach(LeaderSession::validateLookup);
             fetch.lookups().forEach(this::handleLookup);
             leaderSet.recordWaitingLookups();
         }
@@ -183,9 +184,7 @@ final class LeaderSession {
     private void handleLookup(EpochLookup lookup) {
         Leader leader = leaderSet.findLeader(lookup.partitionId());
         if (leader != null && leader.getEpoch() == lookup.leaderEpoch() && leader.isStarted()) {
-            if (lookup.epochs().stream().anyMatch(epoch -> epoch > leader.getEpoch())) {
-                throw new MalformedDataException("lookup=" + lookup + " names an epoch above the leader's");
-            }
+
             PartitionLog log = leader.getLog();
             List<LogPosition> epochEnds = lookup.epochs().stream()
                     .map(epoch -> log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
@@ -197,6 +196,13 @@ final class LeaderSession {
             if (leader != null) {
                 leader.handleFollowerEpoch(lookup.leaderEpoch());
             }
+        }
+    }
+
+    /** Runs on arrival: a waiting lookup is answered inside a metadata update, where an exception stops the broker. */
+    private static void validateLookup(EpochLookup lookup) {
+        if (lookup.epochs().stream().anyMatch(epoch -> epoch > lookup.leaderEpoch())) {
+            throw new MalformedDataException("lookup=" + lookup + " names an epoch above the leader's");
         }
     }
 

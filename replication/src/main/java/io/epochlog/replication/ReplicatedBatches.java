@@ -8,6 +8,8 @@ import java.util.zip.CRC32C;
 
 /** Checks batches from a leader before they enter the log. */
 final class ReplicatedBatches {
+    private static final int MAGIC_POSITION = 16;
+    private static final byte MAGIC = 2;
     private static final int CRC_POSITION = 17;
     private static final int CHECKSUMMED_POSITION = 21;
 
@@ -23,6 +25,11 @@ final class ReplicatedBatches {
             if (size < BatchHeader.SIZE_BYTES || size > remainingBytes) {
                 throw new MalformedDataException("batch at offset=" + expectedOffset + " has size=" + size
                         + " with remainingBytes=" + remainingBytes);
+            }
+            // Like the offset and the epoch, the magic byte lies outside the CRC.
+            if (batches.get(position + MAGIC_POSITION) != MAGIC) {
+                throw new MalformedDataException(
+                        "batch at offset=" + expectedOffset + " has magic=" + batches.get(position + MAGIC_POSITION));
             }
             crc.reset();
             crc.update(batches.slice(position + CHECKSUMMED_POSITION, size - CHECKSUMMED_POSITION));

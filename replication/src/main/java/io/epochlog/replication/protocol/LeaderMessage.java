@@ -5,6 +5,7 @@ import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** What a leader sends on a follower's session. */
 public sealed interface LeaderMessage {
@@ -28,7 +29,21 @@ public sealed interface LeaderMessage {
 
     /** R11: part of an encoded log snapshot. It ends the handle's fetch, which the follower then starts again. */
     @WireTag(2)
-    record SnapshotPart(int handle, ByteBuffer bytes, boolean last) implements LeaderMessage {}
+    record SnapshotPart(int handle, ByteBuffer bytes, int checksum, boolean last) implements LeaderMessage {
+        public static SnapshotPart createPart(int handle, ByteBuffer bytes, boolean last) {
+            return new SnapshotPart(handle, bytes, computeChecksum(bytes), last);
+        }
+
+        public boolean isIntact() {
+            return checksum == computeChecksum(bytes);
+        }
+
+        private static int computeChecksum(ByteBuffer bytes) {
+            CRC32C crc = new CRC32C();
+            crc.update(bytes.duplicate());
+            return (int) crc.getValue();
+        }
+    }
 
     /** For each epoch of a lookup, in order: the leader's largest epoch that is not above it, and where that ends. */
     record EpochAnswer(int handle, List<LogPosition> epochEnds) {}

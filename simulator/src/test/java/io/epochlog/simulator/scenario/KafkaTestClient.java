@@ -1,0 +1,206 @@
+package io.epochlog.simulator.scenario;
+
+import io.epochlog.kafka.ClientConnection;
+import io.epochlog.kafka.ClientSession;
+import io.epochlog.kafka.ResponseFrame;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.testkit.Simulation;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+import java.net.InetAddress;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+
+/** One connection in Kafka's wire format, without retries. A result is a short text: a value or an error's name. */
+final class KafkaTestClient implements ClientConnection {
+    static final String DISCONNECTED = "disconnected";
+    private static final String GROUP_ID = "billing";
+
+    private final Simulation simulation;
+    private final EventLoop loop;
+    private final ClientSession session;
+    private final Deque<RequestHeaderData> openRequests = new ArrayDeque<>();
+    private final Deque<ByteBuffer> responses = new ArrayDeque<>();
+    private boolean closed;
+
+    KafkaTestClient(Simulation simulation, EventLoop loop, Function<ClientConnection, ClientSession> acceptor) {
+        this.simulation = simulation;
+        this.loop = loop;
+        session = acceptor.apply(this);
+    }
+
+    /** Creates a batch whose records have the IDs that the promise checkers expect, and the timestamp 0. */
+    static MemoryRecords createBatch(long producerId, int firstSequence, int recordCount) {
+        SimpleRecord[] records = IntStream.range(firstSequence, firstSequence + recordCount)
+                .mapToObj(sequence -> new SimpleRecord(0, ByteBuffer.allocate(Long.BYTES).putLong((producerId << 32) + sequence).array()))
+                .toArray(SimpleRecord[]::new);
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, firstSequence, records);
+    }
+
+    boolean hasResponse() {
+        return !responses.isEmpty();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void sendProduce(int partitionIndex, MemoryRecords batch) {
+        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+        request.topicData().add(new ProduceRequestData.TopicProduceData().setName(Scenario.TOPIC_NAME)
+                .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setIndex(partitionIndex).setRecords(batch))));
+        sendRequest(request, 12);
+    }
+
+    String receiveProduceResult() {
+        return receiveResult(ProduceResponseData.class, response -> {
+            var partition = response.responses().iterator().next().partitionResponses().getFirst();
+            return formatResult(partition.errorCode(), "offset=" + partition.baseOffset());
+        });
+    }
+
+    String produceBatch(int partitionIndex, MemoryRecords batch) {
+        sendProduce(partitionIndex, batch);
+        return receiveProduceResult();
+    }
+
+    String fetchRecords(long offset, int lastFetchedEpoch) {
+        var position = new FetchRequestData.FetchPartition().setFetchOffset(offset).setLastFetchedEpoch(lastFetchedEpoch).setPartitionMaxBytes(1 << 20);
+        Uuid topicId = new Uuid(Scenario.TOPIC_ID.getMostSignificantBits(), Scenario.TOPIC_ID.getLeastSignificantBits());
+        sendRequest(new FetchRequestData().setMaxWaitMs(50).setMinBytes(1).setTopics(List.of(new FetchRequestData.FetchTopic().setTopicId(topicId).setPartitions(List.of(position)))), 17);
+        return receiveResult(FetchResponseData.class, response -> {
+            var partition = response.responses().getFirst().partitions().getFirst();
+            var divergence = partition.divergingEpoch();
+            List<Long> offsets = new ArrayList<>();
+            if (partition.records() instanceof MemoryRecords records) {
+                records.records().forEach(record -> offsets.add(record.offset()));
+            }
+            return formatResult(partition.errorCode(), divergence.endOffset() >= 0 ? "diverges at " + new LogPosition(divergence.epoch(), divergence.endOffset()) : "offsets=" + offsets);
+        });
+    }
+
+    /** Sends OffsetForLeaderEpoch. */
+    String findEpochEnd(int consumerEpoch) {
+        OffsetForLeaderEpochRequestData request = new OffsetForLeaderEpochRequestData().setReplicaId(-1);
+        request.topics().add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic().setTopic(Scenario.TOPIC_NAME)
+                .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(consumerEpoch))));
+        sendRequest(request, 4);
+        return receiveResult(OffsetForLeaderEpochResponseData.class, response -> {
+            var partition = response.topics().iterator().next().partitions().getFirst();
+            return formatResult(partition.errorCode(), new LogPosition(partition.leaderEpoch(), partition.endOffset()).toString());
+        });
+    }
+
+    String listLatestOffset() {
+        var latest = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        sendRequest(new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic().setName(Scenario.TOPIC_NAME).setPartitions(List.of(latest)))), 7);
+        return receiveResult(ListOffsetsResponseData.class, response -> {
+            var partition = response.topics().getFirst().partitions().getFirst();
+            return formatResult(partition.errorCode(), "offset=" + partition.offset());
+        });
+    }
+
+    /** Returns -1 if the group has no coordinator yet. */
+    int findCoordinatorId() {
+        sendRequest(new FindCoordinatorRequestData().setKey(GROUP_ID), 3);
+        return Integer.parseInt(receiveResult(FindCoordinatorResponseData.class, response -> String.valueOf(response.errorCode() == 0 ? response.nodeId() : -1)));
+    }
+
+    String commitGroupOffset(long offset) {
+        var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset);
+        sendRequest(new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(Scenario.TOPIC_NAME).setPartitions(List.of(partition)))), 8);
+        return receiveResult(OffsetCommitResponseData.class, response -> formatResult(response.topics().getFirst().partitions().getFirst().errorCode(), "committed"));
+    }
+
+    String fetchGroupOffset() {
+        sendRequest(new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic().setName(Scenario.TOPIC_NAME).setPartitionIndexes(List.of(0)))), 7);
+        return receiveResult(OffsetFetchResponseData.class, response -> {
+            if (response.errorCode() != 0) {
+                return Errors.forCode(response.errorCode()).name();
+            }
+            var partition = response.topics().getFirst().partitions().getFirst();
+            return formatResult(partition.errorCode(), "offset=" + partition.committedOffset());
+        });
+    }
+
+    @Override
+    public InetAddress getClientAddress() {
+        return InetAddress.getLoopbackAddress();
+    }
+
+    @Override
+    public void send(ResponseFrame frame) {
+        ByteBuffer bytes = ByteBuffer.allocate(frame.getSizeBytes());
+        frame.writeTo(bytes);
+        responses.add(bytes.position(Integer.BYTES));
+    }
+
+    @Override
+    public void setReadingPaused(boolean paused) {
+        // A scenario has too few requests in flight to need flow control.
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            loop.execute(session::handleClose);
+        }
+    }
+
+    private void sendRequest(ApiMessage request, int version) {
+        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
+        RequestHeaderData header = new RequestHeaderData().setRequestApiKey(apiKey.id).setRequestApiVersion((short) version).setClientId("scenario");
+        openRequests.add(header);
+        loop.execute(session.decodeRequest(RequestUtils.serialize(header, apiKey.requestHeaderVersion((short) version), request, (short) version)));
+    }
+
+    private <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {
+        simulation.runUntil(() -> hasResponse() || closed, Scenario.TIMEOUT_MS);
+        if (!hasResponse()) {
+            return DISCONNECTED;
+        }
+        RequestHeaderData header = openRequests.removeFirst();
+        ApiKeys apiKey = ApiKeys.forId(header.requestApiKey());
+        ByteBuffer bytes = responses.removeFirst();
+        ResponseHeader.parse(bytes, apiKey.responseHeaderVersion(header.requestApiVersion()));
+        ApiMessage response = apiKey.messageType.newResponse();
+        response.read(new ByteBufferAccessor(bytes), header.requestApiVersion());
+        return formatter.apply(type.cast(response));
+    }
+
+    private static String formatResult(short errorCode, String value) {
+        return errorCode == 0 ? value : Errors.forCode(errorCode).name();
+    }
+}
