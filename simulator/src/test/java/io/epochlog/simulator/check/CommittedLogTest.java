@@ -1,0 +1,113 @@
+package io.epochlog.simulator.check;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.LogStore;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.WalLogStore;
+import io.epochlog.testkit.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.apache.kafka.common.compress.Compression;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Each check accepts a correct observation and fails on an incorrect one. Offsets 0 and 1 hold the records 10 and 11. */
+final class CommittedLogTest {
+    private static final PartitionId PARTITION_ID = new PartitionId(new UUID(1, 1), 0);
+
+    private final CommittedLog committed = new CommittedLog(PARTITION_ID, true);
+
+    @BeforeEach
+    void commitTwoRecords() {
+        committed.recordBatches(createBatch(1, 0, 10), "broker=0");
+        committed.recordBatches(createBatch(1, 1, 11), "broker=0");
+        committed.recordCommit(1, 2);
+    }
+
+    @Test
+    void detectsOtherBytesAtACommittedOffset() {
+        committed.recordBatches(createBatch(1, 1, 11), "broker=1");
+
+        assertViolation(() -> committed.recordBatches(createBatch(1, 1, 12), "broker=1"), "P2", "other bytes");
+        assertViolation(() -> committed.recordBatches(createBatch(2, 1, 11), "broker=1"), "P2", "other bytes");
+    }
+
+    @Test
+    void detectsAnAcknowledgementOfAnotherRecordsOffset() {
+        committed.recordValue(1, 11, "an acknowledgement");
+
+        assertViolation(() -> committed.recordValue(1, 12, "an acknowledgement"), "P1", "which holds record=11");
+    }
+
+    @Test
+    void detectsADuplicate() {
+        assertViolation(() -> committed.recordBatches(createBatch(1, 2, 11), "broker=0"), "P4", "also at offset=1");
+    }
+
+    @Test
+    void detectsReorderingWithinOneProducer() {
+        committed.recordValue(2, 1L << 32, "another producer");
+        committed.recordValue(5, 12, "an acknowledgement");
+
+        assertViolation(() -> committed.recordValue(4, 13, "an acknowledgement"), "P4", "out of order");
+        assertViolation(() -> committed.recordValue(3, 9, "an acknowledgement"), "P4", "out of order");
+    }
+
+    @Test
+    void detectsADuplicateAcknowledgementOfAMissingRecord() {
+        committed.checkCommitted(11);
+
+        assertViolation(() -> committed.checkCommitted(12), "P4", "is not committed");
+    }
+
+    @Test
+    void detectsALeaderThatLacksCommittedRecords() throws IOException {
+        committed.checkLeader(0, createLeaderLog(2));
+        PartitionLog leaderLog = createLeaderLog(1);
+
+        assertViolation(() -> committed.checkLeader(0, leaderLog), "P1", "lacks records");
+        leaderLog.append(createBatch(2, 1, 12));
+        assertViolation(() -> committed.checkLeader(0, leaderLog), "P1", "lacks records");
+    }
+
+    @Test
+    void forcedElectionVoidsOnlyWhatItsLeaderLacks() throws IOException {
+        committed.applyForcedElection(2, createLeaderLog(1));
+
+        assertThat(committed.getEndOffset()).isEqualTo(1);
+        committed.recordBatches(createBatch(2, 1, 12), "broker=1");
+        assertViolation(() -> committed.recordBatches(createBatch(2, 0, 13), "broker=1"), "P2", "other bytes");
+    }
+
+    /** Returns a log with the first {@code recordCount} committed records, which has started epoch 2. */
+    private static PartitionLog createLeaderLog(int recordCount) throws IOException {
+        Simulation simulation = new Simulation(1);
+        LogStore store = WalLogStore.open(simulation.getNode(0).start(), StorageSettings.TINY);
+        PartitionLog log = store.getOrCreateLog(PARTITION_ID);
+        log.startEpoch(1);
+        for (int offset = 0; offset < recordCount; offset++) {
+            log.append(createBatch(1, offset, 10L + offset));
+        }
+        log.startEpoch(2);
+        return log;
+    }
+
+    private static ByteBuffer createBatch(int epoch, long offset, long recordId) {
+        byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(recordId).array();
+        ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, value)).buffer();
+        BatchHeader.assignPosition(batch, 0, offset, epoch);
+        return batch;
+    }
+
+    private static void assertViolation(Runnable observation, String promise, String detail) {
+        assertThatThrownBy(observation::run).isInstanceOf(PromiseViolation.class).hasMessageStartingWith(promise).hasMessageContaining(detail);
+    }
+}

@@ -1,0 +1,105 @@
+package io.epochlog.simulator.scenario;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.check.ReplicaChecker;
+import io.epochlog.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * Whole brokers and production controllers, with the promise checkers after every step. The controller chooses epoch
+ * numbers, so {@link #awaitLeader} labels them for the diagrams.
+ */
+final class ClusterScenario extends Scenario {
+    final SimulatedCluster cluster;
+    private final Map<Integer, Integer> epochLabels = new HashMap<>();
+
+    /** Creates one partition per assignment. Broker A must come first in partition 0, and leads its epoch 1. */
+    ClusterScenario(int brokerCount, List<List<Integer>> assignments) {
+        super(1);
+        cluster = new SimulatedCluster(simulation, brokerCount, NodeSettings.FIXED_LEADERS);
+        new ReplicaChecker(cluster).checkAllReplicas();
+        cluster.startAllNodes();
+        assertThat(callController(A, new ControllerRequest.CreateTopic(TOPIC_ID, TOPIC_NAME, -1, -1, assignments, Map.of(), false))).isInstanceOf(ControllerReply.TopicCreated.class);
+        waitUntil(cluster::isHealthy);
+        awaitLeader(1, A);
+    }
+
+    ClusterScenario() {
+        this(3, List.of(List.of(A, B, C)));
+    }
+
+    ControllerReply callController(int brokerId, ControllerRequest request) {
+        List<ControllerReply> replies = new ArrayList<>();
+        cluster.sendRequest(brokerId, request, replies::add);
+        waitUntil(() -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+
+    /** Waits until the broker has started the latest epoch as its leader, and labels that epoch. */
+    void awaitLeader(int epochLabel, int brokerId) {
+        waitUntil(() -> getImage().findTopic(TOPIC_ID) != null && getLeaderId() == brokerId && findLeader(brokerId, PARTITION_ID) != null && getLog(brokerId).getEndPosition().epoch() == getState().epoch());
+        epochLabels.put(getState().epoch(), epochLabel);
+    }
+
+    /** Returns -1 while the partition is leaderless. */
+    int getLeaderId() {
+        BrokerIncarnation leader = getState().leader();
+        return leader == null ? -1 : leader.brokerId();
+    }
+
+    /** Starts the brokers, and waits until they serve. */
+    void startBrokers(int... brokerIds) {
+        Arrays.stream(brokerIds).forEach(cluster::startNode);
+        waitUntil(() -> Arrays.stream(brokerIds).mapToObj(cluster::findBroker).allMatch(broker -> broker != null && broker.node().isServing()));
+    }
+
+    void partitionNode(int nodeId, List<Integer> peerIds) {
+        peerIds.forEach(peerId -> simulation.getNetwork().partition(nodeId, peerId));
+    }
+
+    SimulatedBroker getBroker(int brokerId) {
+        return Objects.requireNonNull(cluster.findBroker(brokerId));
+    }
+
+    @Override
+    MetadataImage getImage() {
+        return cluster.getImage();
+    }
+
+    @Override
+    @Nullable PartitionLog findLog(int brokerId, PartitionId partitionId) {
+        SimulatedBroker broker = cluster.findBroker(brokerId);
+        return broker == null ? null : broker.findLog(partitionId);
+    }
+
+    @Override
+    @Nullable PartitionLeader findLeader(int brokerId, PartitionId partitionId) {
+        SimulatedBroker broker = cluster.findBroker(brokerId);
+        return broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+    }
+
+    @Override
+    KafkaTestClient connectClient(int brokerId) {
+        return new KafkaTestClient(simulation, getBroker(brokerId).runtime().loop(), getBroker(brokerId).node()::openSession);
+    }
+
+    @Override
+    @Nullable Integer findEpochLabel(int epoch) {
+        return epochLabels.get(epoch);
+    }
+}

@@ -1,0 +1,106 @@
+package io.epochlog.simulator.scenario;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+
+/** H23 to H25. */
+final class ConsumerHazardsTest {
+    @Test
+    void h23StaleHighWatermarkIsNeverOutOfRange() {
+        ScriptedScenario scenario = new ScriptedScenario();
+        scenario.startBroker(A, "1:[0,10)", 6);
+        scenario.startBroker(B, "1:[0,10)", 6);
+        scenario.getProxy(A).holdRecords(B);
+        scenario.electLeader(2, B, A);
+        KafkaTestClient client = scenario.connectClient(B);
+
+        assertThat(client.fetchRecords(9, -1)).isEqualTo("offsets=[]");
+        assertThat(client.listLatestOffset()).isEqualTo("OFFSET_NOT_AVAILABLE");
+        assertThat(scenario.getHighWatermark(B)).isEqualTo(6);
+
+        scenario.getProxy(A).releaseResponses();
+        scenario.waitUntil(() -> scenario.getHighWatermark(B) == 10);
+        assertThat(client.fetchRecords(9, -1)).isEqualTo("offsets=[9]");
+        assertThat(client.listLatestOffset()).isEqualTo("offset=10");
+    }
+
+    @Test
+    void h24ConsumerIsToldTheExactDivergence() {
+        ClusterScenario scenario = new ClusterScenario();
+        int firstEpoch = scenario.getState().epoch();
+        scenario.commitRecords(A, 5);
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 5);
+        scenario.awaitLog("1:[0,10)", A);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        int consumerEpoch = scenario.getState().epoch();
+        scenario.commitRecords(B, 3);
+        scenario.awaitLog("1:[0,5) 2:[5,8)", B, C);
+        assertThat(scenario.connectClient(B).fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2, 3, 4, 5, 6, 7]");
+
+        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.startBrokers(A);
+        scenario.waitUntil(() -> scenario.getLeaderId() == -1);
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, A))).isInstanceOf(ControllerReply.Success.class);
+        scenario.awaitLeader(3, A);
+        scenario.startBrokers(B, C);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.commitRecords(A, 10);
+        scenario.awaitLog("1:[0,10) 3:[10,20)", A, B, C);
+
+        LogPosition divergence = new LogPosition(firstEpoch, 5);
+        assertThat(scenario.connectClient(A).findEpochEnd(consumerEpoch)).isEqualTo(divergence.toString());
+        assertThat(scenario.connectClient(A).fetchRecords(8, consumerEpoch)).isEqualTo("diverges at " + divergence);
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_quarantines_total")).isEqualTo(1);
+    }
+
+    @Test
+    void h25NewCoordinatorNeverReturnsTheOlderCommit() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+        int coordinatorId = scenario.connectClient(A).findCoordinatorId();
+        KafkaTestClient client = scenario.connectClient(coordinatorId);
+        Topic offsetsTopic = scenario.getImage().getTopics().stream().filter(Topic::isInternal).findFirst().orElseThrow();
+        PartitionId offsetsPartitionId = new PartitionId(offsetsTopic.id(), 0);
+
+        PartitionLog coordinatorLog = Objects.requireNonNull(scenario.findLog(coordinatorId, offsetsPartitionId));
+while (coordinatorLog.getLogEndOffset() < 7) {
+assertThat(client.commitGroupOffset(1)).isEqualTo("committed");
+}
+assertThat(client.commitGroupOffset(100)).isEqualTo("committed");
+assertThat(coordinatorLog.getLogEndOffset()).isEqualTo(8);
+assertThat(client.commitGroupOffset(200)).isEqualTo("committed");
+
+scenario.getNode(coordinatorId).kill();
+        List<Integer> survivorIds = Stream.of(A, B, C).filter(brokerId -> brokerId != coordinatorId).toList();
+        survivorIds.forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 600));
+        scenario.runForMs(100);
+        int successorId = scenario.connectClient(survivorIds.getFirst()).findCoordinatorId();
+        PartitionLog offsetsLog = Objects.requireNonNull(scenario.findLog(successorId, offsetsPartitionId));
+        assertThat(offsetsLog.getHighWatermark()).isEqualTo(8);
+assertThat(offsetsLog.getLogEndOffset()).isGreaterThan(8);
+
+        List<String> results = new ArrayList<>();
+        for (int attempt = 0; attempt < 200; attempt++) {
+            results.add(scenario.connectClient(successorId).fetchGroupOffset());
+            scenario.runForMs(5);
+        }
+        assertThat(results.stream().distinct()).containsExactly("COORDINATOR_LOAD_IN_PROGRESS", "offset=200");
+    }
+}
