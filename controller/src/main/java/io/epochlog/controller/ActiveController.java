@@ -42,6 +42,7 @@ final class ActiveController {
 
     ActiveController(
             NodeRuntime runtime,
+            ControllerMetrics metrics,
             Map<Integer, Endpoint> voters,
             ControllerSettings settings,
             MetadataLog log,
@@ -53,12 +54,12 @@ final class ActiveController {
         queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
         detector = new FailureDetector(
                 runtime, settings.failureDetection(), committedState, queue.createTrigger(this::updateLiveness));
-        LeaderElections elections = new LeaderElections(runtime.metrics(), detector::isSuspect);
-        reassignments = new Reassignments(runtime.metrics(), elections);
-        membership = new BrokerMembership(runtime.metrics(), detector, elections, reassignments);
+        LeaderElections elections = new LeaderElections(metrics, detector::isSuspect);
+        reassignments = new Reassignments(metrics, elections);
+        membership = new BrokerMembership(metrics, detector, elections, reassignments);
         recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
 
-        proposals = new ProposalHandler(runtime.metrics(), elections, recoveries, reassignments, detector);
+        proposals = new ProposalHandler(metrics, elections, recoveries, reassignments, detector);
         topics = new TopicOperations(this::createPlacer, elections);
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         maintenanceTrigger = queue.createTrigger(membership::runMaintenance);

@@ -10,7 +10,6 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerError;
-import io.epochlog.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -23,20 +22,17 @@ final class BrokerMembership {
     private final FailureDetector detector;
     private final LeaderElections elections;
     private final Reassignments reassignments;
-    private final Metrics.Counter failureCounter;
-    private final Metrics.Counter revivalCounter;
-    private final Metrics.Counter diskLossCounter;
+    private final ControllerMetrics metrics;
 
     BrokerMembership(
-            Metrics metrics, FailureDetector detector, LeaderElections elections, Reassignments reassignments) {
+            ControllerMetrics metrics,
+            FailureDetector detector,
+            LeaderElections elections,
+            Reassignments reassignments) {
+        this.metrics = metrics;
         this.reassignments = reassignments;
         this.detector = detector;
         this.elections = elections;
-        failureCounter = metrics.createCounter("controller_broker_failures_total", "Brokers declared failed.");
-        revivalCounter = metrics.createCounter(
-                "controller_broker_revivals_total", "Failed brokers that returned in the same incarnation.");
-        diskLossCounter = metrics.createCounter(
-                "controller_disk_losses_total", "Registrations with an empty, damaged or old disk.");
     }
 
     /** R2: a new incarnation, which is in no ISR and leads nothing that the old one led. */
@@ -76,7 +72,7 @@ final class BrokerMembership {
                     message.profile(),
                     report.damagedPartitions().size());
             if (diskLost) {
-                diskLossCounter.increment();
+                metrics.diskLosses.increment();
                 LOG.warn(
                         "The disk of broker {} is empty, damaged or old: directoryId={} at {}, expected {} or later",
                         identity,
@@ -115,7 +111,7 @@ final class BrokerMembership {
                 batch.addRecord(new ControllerRecord.PutEvidence(brokerId, evidence.withDeclaredLost(false)));
             }
             batch.addCommitCallback(() -> {
-                (broker.live() ? failureCounter : revivalCounter).increment();
+                (broker.live() ? metrics.brokerFailures : metrics.brokerRevivals).increment();
                 LOG.info("Broker {} {}: {}", broker.identity(), broker.live() ? "has failed" : "is live again", reason);
             });
             if (replicaCount >= replicaLimit) {

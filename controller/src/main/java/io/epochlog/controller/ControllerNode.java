@@ -33,6 +33,7 @@ public final class ControllerNode {
     private final NodeRuntime runtime;
     private final Map<Integer, Endpoint> voters;
     private final ControllerSettings settings;
+    private final ControllerMetrics controllerMetrics;
     private final DeltaLog deltaLog;
     private final ControlService controlService;
     private final MetadataService metadataService;
@@ -49,6 +50,7 @@ public final class ControllerNode {
         this.runtime = runtime;
         this.voters = new TreeMap<>(voters);
         this.settings = settings;
+        controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
         controlService = new ControlService(settings, deltaLog);
         metadataService = new MetadataService(
@@ -151,7 +153,8 @@ public final class ControllerNode {
 
         @Override
         public void handleActivation() {
-            ActiveController controller = new ActiveController(runtime, voters, settings, log, () -> state);
+            ActiveController controller =
+                    new ActiveController(runtime, controllerMetrics, voters, settings, log, () -> state);
             activeController = controller;
             controller.writeFirstEntry(() -> {
                 LOG.info(

@@ -6,8 +6,6 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.runtime.Metrics;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,14 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Chooses and records leaders. Confined to the state thread. Between log entries, every leader is live. */
 final class LeaderElections {
     private final IntPredicate isSuspect;
-    private final List<Metrics.Counter> countersByKind;
+    private final ControllerMetrics metrics;
 
     /** {@code isSuspect} names live brokers that may be failing, which are elected last. */
-    LeaderElections(Metrics metrics, IntPredicate isSuspect) {
+    LeaderElections(ControllerMetrics metrics, IntPredicate isSuspect) {
         this.isSuspect = isSuspect;
-        countersByKind = Arrays.stream(ElectionKind.values())
-                .map(kind -> kind.createCounter(metrics))
-                .toList();
+        this.metrics = metrics;
     }
 
     /** R7: the live ISR members, in their recorded incarnations. R3: any live replica, before the first StartEpoch. */
@@ -115,11 +111,6 @@ final class LeaderElections {
         if (leader != null) {
             batch.countElection(leader.brokerId());
         }
-        getCounter(kind).increment();
-    }
-
-    @SuppressWarnings("EnumOrdinal")
-    private Metrics.Counter getCounter(ElectionKind kind) {
-        return countersByKind.get(kind.ordinal());
+        metrics.countElection(kind);
     }
 }

@@ -7,7 +7,6 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.PartitionProposal;
-import io.epochlog.runtime.Metrics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,22 +16,19 @@ final class ProposalHandler {
     private final RecoveryElections recoveries;
     private final FailureDetector detector;
     private final Reassignments reassignments;
-    private final Metrics.Counter rejectionCounter;
-    private final Metrics.Counter isrChangeCounter;
+    private final ControllerMetrics metrics;
 
     ProposalHandler(
-            Metrics metrics,
+            ControllerMetrics metrics,
             LeaderElections elections,
             RecoveryElections recoveries,
             Reassignments reassignments,
             FailureDetector detector) {
+        this.metrics = metrics;
         this.elections = elections;
         this.recoveries = recoveries;
         this.reassignments = reassignments;
         this.detector = detector;
-        rejectionCounter = metrics.createCounter(
-                "controller_rejected_proposals_total", "StartEpoch and ISR proposals that were rejected.");
-        isrChangeCounter = metrics.createCounter("controller_isr_changes_total", "Accepted ISR changes.");
     }
 
     void handleProposal(WriteBatch batch, BrokerIncarnation sender, PartitionProposal proposal) {
@@ -57,7 +53,7 @@ final class ProposalHandler {
                 if (change.version() == partition.version()) {
                     boolean valid = fromLeader && isValidIsrChange(batch.getImage(), partition, sender, change);
                     settleProposal(batch, partitionId, valid, change.isr(), partition.lastStart());
-                    isrChangeCounter.add(valid ? 1 : 0);
+                    metrics.isrChanges.add(valid ? 1 : 0);
                 }
             }
             case PartitionProposal.ReportPosition report -> recoveries.handleReport(batch, sender, report);
@@ -115,7 +111,7 @@ final class ProposalHandler {
             @Nullable LineageEntry lastStart) {
         PartitionState partition = batch.getPartition(partitionId);
         if (!valid) {
-            rejectionCounter.increment();
+            metrics.rejectedProposals.increment();
             batch.putPartition(partitionId, PartitionTransitions.rejectProposal(partition));
             return;
         }

@@ -5,7 +5,6 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerError;
-import io.epochlog.runtime.Metrics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,11 +17,11 @@ import java.util.Set;
  */
 final class Reassignments {
     private final LeaderElections elections;
-    private final Metrics.Counter completionCounter;
+    private final ControllerMetrics metrics;
 
-    Reassignments(Metrics metrics, LeaderElections elections) {
+    Reassignments(ControllerMetrics metrics, LeaderElections elections) {
+        this.metrics = metrics;
         this.elections = elections;
-        completionCounter = metrics.createCounter("controller_reassignments_total", "Completed reassignments.");
     }
 
     /** Returns the assignment that the partition has, or is moving to. */
@@ -78,7 +77,7 @@ final class Reassignments {
             batch.putPartition(
                     partitionId, PartitionTransitions.changeAssignment(partition, targetReplicas, List.of()));
             batch.addRecord(new ControllerRecord.PutOriginalReplicas(partitionId, List.of()));
-            completionCounter.increment();
+            metrics.reassignments.increment();
         } else if (inSyncIds.containsAll(targetReplicas)
                 && !targetReplicas.contains(partition.leader().brokerId())) {
             elections.moveLeadership(batch, partitionId, targetReplicas::contains);

@@ -111,7 +111,8 @@ class ReplicaPlacerTest {
     static List<List<Integer>> createTopics(WriteBatch batch, int topicCount, int partitionCount) {
         SplittableRandom random = new SplittableRandom(1);
         TopicOperations topics = new TopicOperations(
-                state -> new ReplicaPlacer(state, 16, random), new LeaderElections(new InMemoryMetrics(), _ -> false));
+                state -> new ReplicaPlacer(state, 16, random),
+                new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false));
         for (int index = 0; index < topicCount; index++) {
             topics.createTopic(
                     batch,

@@ -1,0 +1,39 @@
+package io.epochlog.controller;
+
+import io.epochlog.runtime.Metrics;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The counters of the active controller. A standby exports them too, at 0: Prometheus computes no increase for a series
+ * that first appears with a positive value, so it would miss the elections that follow a controller failover.
+ */
+final class ControllerMetrics {
+    final Metrics.Counter brokerFailures;
+    final Metrics.Counter brokerRevivals;
+    final Metrics.Counter diskLosses;
+    final Metrics.Counter reassignments;
+    final Metrics.Counter rejectedProposals;
+    final Metrics.Counter isrChanges;
+    private final Map<ElectionKind, Metrics.Counter> electionsByKind = new EnumMap<>(ElectionKind.class);
+
+    ControllerMetrics(Metrics metrics) {
+        brokerFailures = metrics.createCounter("controller_broker_failures_total", "Brokers declared failed.");
+        brokerRevivals = metrics.createCounter(
+                "controller_broker_revivals_total", "Failed brokers that returned in the same incarnation.");
+        diskLosses = metrics.createCounter(
+                "controller_disk_losses_total", "Registrations with an empty, damaged or old disk.");
+        reassignments = metrics.createCounter("controller_reassignments_total", "Completed reassignments.");
+        rejectedProposals = metrics.createCounter(
+                "controller_rejected_proposals_total", "StartEpoch and ISR proposals that were rejected.");
+        isrChanges = metrics.createCounter("controller_isr_changes_total", "Accepted ISR changes.");
+        for (ElectionKind kind : ElectionKind.values()) {
+            electionsByKind.put(kind, kind.createCounter(metrics));
+        }
+    }
+
+    void countElection(ElectionKind kind) {
+        Objects.requireNonNull(electionsByKind.get(kind)).increment();
+    }
+}
