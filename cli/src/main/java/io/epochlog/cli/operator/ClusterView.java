@@ -26,7 +26,7 @@ final class ClusterView {
     private static final int MAX_PARTITIONS_PER_REQUEST = 500;
 
     private final OperatorTransport transport;
-    private final Endpoint bootstrapBroker;
+    private Endpoint bootstrapBroker;
     private final OperatorResponse.Cluster cluster;
     /** Why a broker is no longer asked, so that its timeout is paid once. */
     private final Map<Integer, String> failuresByBrokerId = new TreeMap<>();
@@ -89,11 +89,16 @@ final class ClusterView {
                 .anyMatch(broker -> broker.live() && broker.identity().equals(member));
     }
 
+    /** Any broker can answer, so the failure of one does not end a long command. */
     Topic fetchTopic(String name) {
-        return castResponse(
-                        transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeTopic(name)),
-                        OperatorResponse.TopicState.class)
-                .topic();
+        OperatorRequest request = new OperatorRequest.DescribeTopic(name);
+        OperatorResponse response;
+        try {
+            response = transport.sendRequest(bootstrapBroker, request);
+        } catch (CommandException e) {
+            response = askAnyBroker(request, e);
+        }
+        return castResponse(response, OperatorResponse.TopicState.class).topic();
     }
 
     List<String> getTopicNames() {
@@ -167,6 +172,21 @@ final class ClusterView {
                     + ", not " + partitionIndex);
         }
         return List.of(partitionIndex);
+    }
+
+    /** Replaces the bootstrap broker by the first broker that answers; throws {@code failure} if none does. */
+    private OperatorResponse askAnyBroker(OperatorRequest request, CommandException failure) {
+        for (BrokerState broker : getBrokers()) {
+            Endpoint endpoint = broker.profile().kafkaEndpoint();
+            OperatorResponse response = endpoint.equals(bootstrapBroker)
+                    ? null
+                    : askBroker(broker.identity().brokerId(), request);
+            if (response != null) {
+                bootstrapBroker = endpoint;
+                return response;
+            }
+        }
+        throw failure;
     }
 
     private static Endpoint parseEndpoint(String address) {

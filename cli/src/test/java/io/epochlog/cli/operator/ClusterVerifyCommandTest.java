@@ -77,6 +77,15 @@ class ClusterVerifyCommandTest {
         assertThat(verifyCluster().skippedReplicas()).containsOnlyKeys("broker 2 cannot read committed offsets from 0");
     }
 
+    @Test
+    void continuesWhenBootstrapBrokerFails() {
+        ClusterView view = cluster.connectView();
+        cluster.unreachableBrokerIds.add(1);
+        Report report = ClusterVerifyCommand.verifyTopics(view, List.of("events"));
+        assertThat(report.status()).isEqualTo(Status.INCOMPLETE);
+        assertThat(report.comparedRecordCount()).isEqualTo(3_000);
+    }
+
     private Report verifyCluster() {
         return ClusterVerifyCommand.verifyTopics(cluster.connectView(), List.of("events"));
     }
