@@ -44,3 +44,8 @@ numbers: that is a lock that needs no file, ends with its process, and does not 
   and ignore a peer that reports another (`ClusterIdGuard`).
 - The broker failure test reported two order violations. They were in the order of acknowledgements, not in the log: the
   consumers' check found none. The checker now compares offsets with sequence numbers.
+
+## Start-up times
+
+Single runs on a 32-core machine that other jobs kept at a load average above 200: 90 brokers and 3 controllers
+accepted writes after 39 s and stopped in 5 s; the demo, restricted to two cores, took 69 s.
