@@ -198,13 +198,15 @@ public final class BenchRun {
                         context.statistics().getEndToEnd().summarize(second - PROGRESS_INTERVAL_SECONDS, second);
                 progress.accept(String.format(
                         Locale.ROOT,
-                        "%4d/%d s %-7s %,9d msg/s  p50 %7.1f ms  p99 %7.1f ms  unacknowledged %,d  violations %,d%s",
+                        "%4d/%d s %-7s %,9d msg/s  %-30s  unacknowledged %,d  violations %,d%s",
                         second,
                         schedule.getLoadSeconds(),
                         second <= schedule.warmupSeconds() ? "warm-up" : "measure",
                         (counts.acknowledgedCount() - previousAcknowledgedCount) / PROGRESS_INTERVAL_SECONDS,
-                        latency.p50Ms(),
-                        latency.p99Ms(),
+                        latency.count() == 0
+                                ? "none of these delivered yet"
+                                : String.format(
+                                        Locale.ROOT, "p50 %7.1f ms  p99 %7.1f ms", latency.p50Ms(), latency.p99Ms()),
                         counts.sentCount() - counts.acknowledgedCount(),
                         counts.violationCount(),
                         context.errors().getErrors().stream()

@@ -28,8 +28,8 @@ import org.apache.kafka.common.KafkaException;
  * records that a stock producer sends separately.
  */
 public final class LightClientPool implements ClientPool {
-    /** Sends plus deliveries per second that leave an event loop about half idle. */
-    private static final int EVENT_RATE_PER_THREAD = 20_000;
+    /** Sends plus deliveries per second and event loop. Each is about one request, measured at up to 90 us of CPU. */
+    private static final int EVENT_RATE_PER_THREAD = 8000;
 
     private static final int CLIENTS_PER_THREAD = 2000;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
