@@ -71,6 +71,8 @@ public final class ProducerSchedule {
                 peakMultiplier * workload.traffic().rate() / workload.topology().producerCount();
         do {
             nextTimeSeconds += random.nextExponential() / peakRate;
-        } while (burst != null && random.nextDouble(peakMultiplier) >= burst.getMultiplier(nextTimeSeconds));
+        } while (random.nextDouble(peakMultiplier)
+                >= (burst == null ? 1 : burst.getMultiplier(nextTimeSeconds))
+                        * workload.schedule().getRampFactor(nextTimeSeconds));
     }
 }

@@ -122,6 +122,15 @@ public record Workload(
         public int getLoadSeconds() {
             return warmupSeconds + durationSeconds;
         }
+
+        /**
+         * Returns the share of the rate at {@code timeSeconds}. It grows geometrically from 2% over the first two thirds
+         * of the warm-up: at full rate, thousands of client threads would starve the JIT compiler and never catch up.
+         */
+        public double getRampFactor(double timeSeconds) {
+            double rampSeconds = warmupSeconds * 2 / 3.0;
+            return timeSeconds >= rampSeconds ? 1 : Math.pow(0.02, 1 - timeSeconds / rampSeconds);
+        }
     }
 
     /** Limits that a run must meet; null disables a limit. */
