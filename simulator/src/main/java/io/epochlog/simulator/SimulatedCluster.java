@@ -137,7 +137,7 @@ public final class SimulatedCluster {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             } catch (OperatorException e) {
-                if (!damagedNodeIds.remove(nodeId)) {
+                if (!damagedNodeIds.contains(nodeId)) {
                     throw e;
                 }
                 simulation.scheduleMs(0, () -> replaceDisk(nodeId));
