@@ -3,7 +3,9 @@ package io.epochlog.simulator;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.PartitionLeader;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.SimulatedNode;
@@ -29,6 +31,7 @@ final class FaultInjector {
     private final int meanGapMs;
     private final Map<Integer, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
     private final int faultyControllerId;
+    private int initialSequenceMs;
     private int faultyBrokerId;
     private boolean latentDamage;
     private boolean active = true;
@@ -44,7 +47,22 @@ final class FaultInjector {
         faultyControllerId = pickElement(SimulatedCluster.CONTROLLER_IDS);
         faultyBrokerId = pickElement(cluster.getBrokerIds());
         cluster.addStopListener(nodeId -> repairLater(() -> restartNode(nodeId)));
-        scheduleNextFault();
+        // A sequence of several steps seldom completes among other faults, so some runs begin with one alone.
+        List<FaultKind> sequences = kinds.stream()
+                .filter(kind -> kind == FaultKind.FORCED_ELECTION || kind == FaultKind.DIVERGING_TAILS)
+                .toList();
+        if (!sequences.isEmpty() && random.nextInt(3) > 0) {
+            injectFault(sequences.getLast());
+            initialSequenceMs = 2_000;
+            scheduleFault(initialSequenceMs, this::scheduleNextFault);
+        } else {
+            scheduleNextFault();
+        }
+    }
+
+    /** Returns the time that a first sequence runs alone, before the random faults begin. */
+    int getInitialSequenceMs() {
+        return initialSequenceMs;
     }
 
     /** Stops injecting, and repairs everything. */
@@ -106,6 +124,7 @@ final class FaultInjector {
                 repairLater(this::resetDelay);
             }
             case LEADER_CHURN -> churnLeader(pickPartitionId(), random.nextInt(2, 5));
+            case DIVERGING_TAILS -> createDivergingTails(pickPartitionId());
             case CLOCK_JUMP -> node.shiftWallClock(random.nextLong(-100_000, 100_000));
             case EMPTIED_DISK -> {
                 node.losePower();
@@ -184,6 +203,53 @@ final class FaultInjector {
         });
     }
 
+    /** The first leader's tail reaches all followers but one. The second leader reaches none. */
+    private void createDivergingTails(PartitionId partitionId) {
+        int firstLeaderId = findLeaderId(partitionId);
+        if (firstLeaderId < 0) {
+            return;
+        }
+        List<Integer> brokerIds = cluster.getBrokerIds();
+        network.blockLink(
+                firstLeaderId,
+                pickElement(brokerIds.stream().filter(id -> id != firstLeaderId).toList()));
+        scheduleFault(random.nextInt(100, 500), () -> {
+            brokerIds.forEach(id -> brokerIds.forEach(peerId -> network.blockLink(id, peerId)));
+            simulation.getNode(firstLeaderId).kill();
+            scheduleFault(random.nextInt(150, 500), () -> {
+                int secondLeaderId = findLeaderId(partitionId);
+                network.unblockAllLinks();
+                if (secondLeaderId >= 0) {
+                    brokerIds.forEach(peerId -> network.partition(secondLeaderId, peerId));
+                    simulation.getNode(secondLeaderId).kill();
+                    cluster.startNode(firstLeaderId);
+                    endDivergenceAfterCommit(partitionId, simulation.getNowMs() + 3_000);
+                }
+            });
+        });
+    }
+
+    /** Reconnects the brokers once the third epoch commits, when it is often still empty, and may cut their power. */
+    private void endDivergenceAfterCommit(PartitionId partitionId, long deadlineMs) {
+        SimulatedBroker broker = cluster.findBroker(findLeaderId(partitionId));
+        PartitionLeader leader =
+                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        if ((leader == null || !leader.isEpochCommitted()) && simulation.getNowMs() < deadlineMs) {
+            scheduleFault(2, () -> endDivergenceAfterCommit(partitionId, deadlineMs));
+            return;
+        }
+        if (random.nextBoolean()) {
+            cluster.getBrokerIds().forEach(id -> simulation.getNode(id).losePower());
+        }
+        network.unblockAllLinks();
+    }
+
+    /** Returns -1 if the partition is leaderless or no controller is running. */
+    private int findLeaderId(PartitionId partitionId) {
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        return state == null || state.leader() == null ? -1 : state.leader().brokerId();
+    }
+
     private void rollBackDisk(SimulatedNode node) {
         SimulatedDisk.Snapshot snapshot = diskSnapshots.get(node.getNodeId());
         if (snapshot == null || random.nextInt(3) == 0) {
@@ -212,26 +278,38 @@ final class FaultInjector {
         if (state == null) {
             return;
         }
-        int survivorId = pickElement(state.replicas());
+        int leaderId = findLeaderId(partitionId);
+        int survivorId = leaderId >= 0 && random.nextBoolean() ? leaderId : pickElement(state.replicas());
+        if (survivorId == leaderId) {
+            // H24: its uncommitted tail overlaps the epoch that the others begin, and that consumers read.
+            scheduleFault(random.nextInt(200, 600), simulation.getNode(survivorId)::kill);
+            scheduleFault(900, () -> cluster.startNode(survivorId));
+        }
         cluster.getBrokerIds().forEach(peerId -> network.partition(survivorId, peerId));
-        simulation.scheduleMs(random.nextInt(1_000, 2_000), () -> {
-            if (active) {
-                state.replicas().stream()
-                        .filter(id -> id != survivorId)
-                        .forEach(id -> simulation.getNode(id).kill());
-                network.unblockAllLinks();
-                simulation.scheduleMs(
-                        random.nextInt(20, 300),
-                        () -> cluster.sendRequest(
-                                survivorId,
-                                new ControllerRequest.ForceElection(
-                                        partitionId, random.nextBoolean() ? survivorId : -1),
-                                reply -> cluster.getTimeline()
-                                        .recordEvent(
-                                                partitionId,
-                                                "forced election of broker=" + survivorId + ": " + reply)));
-            }
-        });
+        scheduleFault(
+                random.nextInt(1_000, 2_000),
+                () -> requestForcedElection(partitionId, state.replicas(), survivorId, 3));
+    }
+
+    /** Kills the other replicas and sends the request, and repeats both while the controller refuses it. */
+    private void requestForcedElection(
+            PartitionId partitionId, List<Integer> replicas, int survivorId, int attemptCount) {
+        replicas.stream()
+                .filter(id -> id != survivorId)
+                .forEach(id -> simulation.getNode(id).kill());
+        network.unblockAllLinks();
+        ControllerRequest request =
+                new ControllerRequest.ForceElection(partitionId, random.nextBoolean() ? survivorId : -1);
+        scheduleFault(
+                random.nextInt(20, 300),
+                () -> cluster.sendRequest(survivorId, request, reply -> {
+                    cluster.getTimeline()
+                            .recordEvent(partitionId, "forced election of broker=" + survivorId + ": " + reply);
+                    if (reply instanceof ControllerReply.Failure && attemptCount > 1) {
+                        scheduleFault(
+                                0, () -> requestForcedElection(partitionId, replicas, survivorId, attemptCount - 1));
+                    }
+                }));
     }
 
     private void resetDelay() {
@@ -239,9 +317,14 @@ final class FaultInjector {
     }
 
     private void repairLater(Runnable repair) {
-        simulation.scheduleMs(drawDurationMs(), () -> {
+        scheduleFault(drawDurationMs(), repair);
+    }
+
+    /** Runs {@code step} after {@code delayMs}, unless the faults have ended by then. */
+    private void scheduleFault(long delayMs, Runnable step) {
+        simulation.scheduleMs(delayMs, () -> {
             if (active) {
-                repair.run();
+                step.run();
             }
         });
     }

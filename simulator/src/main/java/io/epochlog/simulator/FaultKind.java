@@ -19,6 +19,8 @@ enum FaultKind {
     MESSAGE_DELAY,
     /** F2: successive leaders are cut off from their followers and then die, leaving tails of several epochs. */
     LEADER_CHURN,
+    /** H4, H15: two successive leaders die with tails that only some followers hold; a power loss may follow. */
+    DIVERGING_TAILS,
     CLOCK_JUMP,
     EMPTIED_DISK,
     ROLLED_BACK_DISK,

@@ -69,7 +69,7 @@ public final class SeedRun {
 
         FaultInjector faults = new FaultInjector(cluster, topic, kinds);
         actors.forEach(actor -> actor.setFaultsActive(true));
-        simulation.runForMs(random.nextInt(3_000, 10_000));
+        simulation.runForMs(faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
         cluster.getTimeline().recordEvent(null, "faults end");
         actors.forEach(actor -> actor.setFaultsActive(false));
         faults.repairAll();

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.check;
 
+import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
@@ -24,6 +25,7 @@ public final class CommittedLog {
     private final NavigableMap<Long, Batch> batchesByOffset = new TreeMap<>();
     private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
     private final NavigableMap<Long, Long> offsetsByRecordId = new TreeMap<>();
+    private final Map<Integer, Long> highWatermarksByEpoch = new TreeMap<>();
     private long endOffset;
     private int commitEpoch = -1;
     private int forcedEpoch = -1;
@@ -59,6 +61,18 @@ public final class CommittedLog {
     public void recordCommit(int epoch, long highWatermark) {
         commitEpoch = Math.max(commitEpoch, epoch);
         endOffset = Math.max(endOffset, highWatermark);
+        highWatermarksByEpoch.merge(epoch, highWatermark, Math::max);
+    }
+
+    /** Checks that a replica whose log ended at {@code oldEnd} keeps what that epoch's leader committed of it (P1). */
+    public void checkTruncation(String source, LogPosition oldEnd, long newEndOffset) {
+        long committedOffset = Math.min(oldEnd.offset(), highWatermarksByEpoch.getOrDefault(oldEnd.epoch(), 0L));
+        if (newEndOffset < committedOffset) {
+            throw createViolation(
+                    "P1",
+                    source + " truncated to offset=" + newEndOffset + ", but held committed records up to offset="
+                            + committedOffset);
+        }
     }
 
     /** Checks that a leader whose epoch has started holds everything that was committed up to that epoch (P1). */

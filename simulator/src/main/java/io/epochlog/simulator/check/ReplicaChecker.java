@@ -186,6 +186,9 @@ public final class ReplicaChecker {
             }
             if (newEnd.compareTo(end) < 0) {
                 recordEvent("truncates from " + end + " to " + newEnd);
+                if (Objects.requireNonNull(state).lastForcedEpoch() < 0) {
+                    committed.checkTruncation(name, end, newEnd.offset());
+                }
             }
             end = newEnd;
             durable = newDurable;

@@ -1,5 +1,9 @@
 package io.epochlog.simulator.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
@@ -12,12 +16,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import org.apache.kafka.common.compress.Compression;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Each check accepts a correct observation and fails on an incorrect one. Offsets 0 and 1 hold the records 10 and 11. */
 final class CommittedLogTest {
@@ -79,6 +81,16 @@ final class CommittedLogTest {
     }
 
     @Test
+    void detectsATruncationOfCommittedRecords() {
+        committed.checkTruncation("broker=1", new LogPosition(1, 5), 2);
+
+        assertViolation(
+                () -> committed.checkTruncation("broker=1", new LogPosition(1, 5), 1),
+                "P1",
+                "held committed records up to offset=2");
+    }
+
+    @Test
     void forcedElectionVoidsOnlyWhatItsLeaderLacks() throws IOException {
         committed.applyForcedElection(2, createLeaderLog(1));
 
@@ -102,12 +114,16 @@ final class CommittedLogTest {
 
     private static ByteBuffer createBatch(int epoch, long offset, long recordId) {
         byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(recordId).array();
-        ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, value)).buffer();
+        ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, value))
+                .buffer();
         BatchHeader.assignPosition(batch, 0, offset, epoch);
         return batch;
     }
 
     private static void assertViolation(Runnable observation, String promise, String detail) {
-        assertThatThrownBy(observation::run).isInstanceOf(PromiseViolation.class).hasMessageStartingWith(promise).hasMessageContaining(detail);
+        assertThatThrownBy(observation::run)
+                .isInstanceOf(PromiseViolation.class)
+                .hasMessageStartingWith(promise)
+                .hasMessageContaining(detail);
     }
 }
