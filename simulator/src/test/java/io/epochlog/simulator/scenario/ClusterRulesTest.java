@@ -1,5 +1,11 @@
 package io.epochlog.simulator.scenario;
 
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.D;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
@@ -9,11 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochlog.simulator.scenario.Scenario.A;
-import static io.epochlog.simulator.scenario.Scenario.B;
-import static io.epochlog.simulator.scenario.Scenario.C;
-import static io.epochlog.simulator.scenario.Scenario.D;
 
 /** Scenarios of R8, R10 and R12 on a whole cluster. */
 final class ClusterRulesTest {
@@ -28,7 +29,9 @@ final class ClusterRulesTest {
             scenario.getNode(C).kill();
         }
         scenario.commitRecords(A, 50);
-        scenario.cluster.listNodeIds().forEach(nodeId -> scenario.getNode(nodeId).kill());
+        scenario.cluster
+                .listNodeIds()
+                .forEach(nodeId -> scenario.getNode(nodeId).kill());
         if (diskIsRolledBack) {
             scenario.getNode(C).getDisk().restoreSnapshot(diskAtOffset50);
         }
@@ -43,7 +46,8 @@ final class ClusterRulesTest {
         scenario.startBrokers(A, B);
         scenario.waitUntil(scenario.cluster::isHealthy);
         scenario.awaitLog("1:[0,100)", A, B, C);
-        assertThat(scenario.connectClient(scenario.getLeaderId()).listLatestOffset()).isEqualTo("offset=100");
+        assertThat(scenario.connectClient(scenario.getLeaderId()).listLatestOffset())
+                .isEqualTo("offset=100");
     }
 
     @Test
@@ -57,7 +61,9 @@ final class ClusterRulesTest {
 
         assertThat(client.receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS_AFTER_APPEND");
         assertThat(client.isClosed()).isTrue();
-        assertThat(Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID)).isServing()).isFalse();
+        assertThat(Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID))
+                        .isServing())
+                .isFalse();
         assertThat(scenario.getLeaderId()).isEqualTo(B);
     }
 
@@ -74,13 +80,15 @@ final class ClusterRulesTest {
 
         scenario.getNode(A).resume();
 
-        assertThat(fetch ? client.fetchRecords(15, -1) : client.listLatestOffset()).isIn("NOT_LEADER_OR_FOLLOWER", "OFFSET_NOT_AVAILABLE", KafkaTestClient.DISCONNECTED);
+        assertThat(fetch ? client.fetchRecords(15, -1) : client.listLatestOffset())
+                .isIn("NOT_LEADER_OR_FOLLOWER", "OFFSET_NOT_AVAILABLE", KafkaTestClient.DISCONNECTED);
     }
 
     @Test
     void r10LeaderThatItsIsrConfirmsServesWithoutControllers() {
         ClusterScenario scenario = new ClusterScenario();
-        SimulatedCluster.CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).losePower());
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                nodeId -> scenario.getNode(nodeId).losePower());
         scenario.runForMs(10_000);
 
         scenario.commitRecords(A, 10);

@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Whole brokers and production controllers, with the promise checkers after every step. The controller chooses epoch
@@ -34,7 +35,10 @@ final class ClusterScenario extends Scenario {
         cluster = new SimulatedCluster(simulation, brokerCount, NodeSettings.FIXED_LEADERS);
         new ReplicaChecker(cluster).checkAllReplicas();
         cluster.startAllNodes();
-        assertThat(callController(A, new ControllerRequest.CreateTopic(TOPIC_ID, TOPIC_NAME, -1, -1, assignments, Map.of(), false))).isInstanceOf(ControllerReply.TopicCreated.class);
+        assertThat(callController(
+                        A,
+                        new ControllerRequest.CreateTopic(TOPIC_ID, TOPIC_NAME, -1, -1, assignments, Map.of(), false)))
+                .isInstanceOf(ControllerReply.TopicCreated.class);
         waitUntil(cluster::isHealthy);
         awaitLeader(1, A);
     }
@@ -52,7 +56,10 @@ final class ClusterScenario extends Scenario {
 
     /** Waits until the broker has started the latest epoch as its leader, and labels that epoch. */
     void awaitLeader(int epochLabel, int brokerId) {
-        waitUntil(() -> getImage().findTopic(TOPIC_ID) != null && getLeaderId() == brokerId && findLeader(brokerId, PARTITION_ID) != null && getLog(brokerId).getEndPosition().epoch() == getState().epoch());
+        waitUntil(() -> getImage().findTopic(TOPIC_ID) != null
+                && getLeaderId() == brokerId
+                && findLeader(brokerId, PARTITION_ID) != null
+                && getLog(brokerId).getEndPosition().epoch() == getState().epoch());
         epochLabels.put(getState().epoch(), epochLabel);
     }
 
@@ -65,7 +72,9 @@ final class ClusterScenario extends Scenario {
     /** Starts the brokers, and waits until they serve. */
     void startBrokers(int... brokerIds) {
         Arrays.stream(brokerIds).forEach(cluster::startNode);
-        waitUntil(() -> Arrays.stream(brokerIds).mapToObj(cluster::findBroker).allMatch(broker -> broker != null && broker.node().isServing()));
+        waitUntil(() -> Arrays.stream(brokerIds)
+                .mapToObj(cluster::findBroker)
+                .allMatch(broker -> broker != null && broker.node().isServing()));
     }
 
     void partitionNode(int nodeId, List<Integer> peerIds) {
@@ -82,24 +91,30 @@ final class ClusterScenario extends Scenario {
     }
 
     @Override
-    @Nullable PartitionLog findLog(int brokerId, PartitionId partitionId) {
+    @Nullable
+    PartitionLog findLog(int brokerId, PartitionId partitionId) {
         SimulatedBroker broker = cluster.findBroker(brokerId);
         return broker == null ? null : broker.findLog(partitionId);
     }
 
     @Override
-    @Nullable PartitionLeader findLeader(int brokerId, PartitionId partitionId) {
+    @Nullable
+    PartitionLeader findLeader(int brokerId, PartitionId partitionId) {
         SimulatedBroker broker = cluster.findBroker(brokerId);
         return broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
     }
 
     @Override
     KafkaTestClient connectClient(int brokerId) {
-        return new KafkaTestClient(simulation, getBroker(brokerId).runtime().loop(), getBroker(brokerId).node()::openSession);
+        return new KafkaTestClient(
+                simulation,
+                getBroker(brokerId).runtime().loop(),
+                getBroker(brokerId).node()::openSession);
     }
 
     @Override
-    @Nullable Integer findEpochLabel(int epoch) {
+    @Nullable
+    Integer findEpochLabel(int epoch) {
         return epochLabels.get(epoch);
     }
 }

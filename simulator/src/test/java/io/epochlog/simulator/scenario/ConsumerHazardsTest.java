@@ -1,5 +1,10 @@
 package io.epochlog.simulator.scenario;
 
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -11,10 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochlog.simulator.scenario.Scenario.A;
-import static io.epochlog.simulator.scenario.Scenario.B;
-import static io.epochlog.simulator.scenario.Scenario.C;
 
 /** H23 to H25. */
 final class ConsumerHazardsTest {
@@ -56,7 +57,8 @@ final class ConsumerHazardsTest {
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.startBrokers(A);
         scenario.waitUntil(() -> scenario.getLeaderId() == -1);
-        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, A))).isInstanceOf(ControllerReply.Success.class);
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, A)))
+                .isInstanceOf(ControllerReply.Success.class);
         scenario.awaitLeader(3, A);
         scenario.startBrokers(B, C);
         scenario.waitUntil(scenario.cluster::isHealthy);
@@ -66,7 +68,8 @@ final class ConsumerHazardsTest {
         LogPosition divergence = new LogPosition(firstEpoch, 5);
         assertThat(scenario.connectClient(A).findEpochEnd(consumerEpoch)).isEqualTo(divergence.toString());
         assertThat(scenario.connectClient(A).fetchRecords(8, consumerEpoch)).isEqualTo("diverges at " + divergence);
-        assertThat(scenario.getNode(B).getMetrics().getCount("storage_quarantines_total")).isEqualTo(1);
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_quarantines_total"))
+                .isEqualTo(1);
     }
 
     @Test
@@ -76,25 +79,29 @@ final class ConsumerHazardsTest {
         scenario.runForMs(2_000);
         int coordinatorId = scenario.connectClient(A).findCoordinatorId();
         KafkaTestClient client = scenario.connectClient(coordinatorId);
-        Topic offsetsTopic = scenario.getImage().getTopics().stream().filter(Topic::isInternal).findFirst().orElseThrow();
+        Topic offsetsTopic = scenario.getImage().getTopics().stream()
+                .filter(Topic::isInternal)
+                .findFirst()
+                .orElseThrow();
         PartitionId offsetsPartitionId = new PartitionId(offsetsTopic.id(), 0);
 
         PartitionLog coordinatorLog = Objects.requireNonNull(scenario.findLog(coordinatorId, offsetsPartitionId));
-while (coordinatorLog.getLogEndOffset() < 7) {
-assertThat(client.commitGroupOffset(1)).isEqualTo("committed");
-}
-assertThat(client.commitGroupOffset(100)).isEqualTo("committed");
-assertThat(coordinatorLog.getLogEndOffset()).isEqualTo(8);
-assertThat(client.commitGroupOffset(200)).isEqualTo("committed");
+        while (coordinatorLog.getLogEndOffset() < 7) {
+            assertThat(client.commitGroupOffset(1)).isEqualTo("committed");
+        }
+        assertThat(client.commitGroupOffset(100)).isEqualTo("committed");
+        assertThat(coordinatorLog.getLogEndOffset()).isEqualTo(8);
+        assertThat(client.commitGroupOffset(200)).isEqualTo("committed");
 
-scenario.getNode(coordinatorId).kill();
-        List<Integer> survivorIds = Stream.of(A, B, C).filter(brokerId -> brokerId != coordinatorId).toList();
+        scenario.getNode(coordinatorId).kill();
+        List<Integer> survivorIds =
+                Stream.of(A, B, C).filter(brokerId -> brokerId != coordinatorId).toList();
         survivorIds.forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 600));
         scenario.runForMs(100);
         int successorId = scenario.connectClient(survivorIds.getFirst()).findCoordinatorId();
         PartitionLog offsetsLog = Objects.requireNonNull(scenario.findLog(successorId, offsetsPartitionId));
         assertThat(offsetsLog.getHighWatermark()).isEqualTo(8);
-assertThat(offsetsLog.getLogEndOffset()).isGreaterThan(8);
+        assertThat(offsetsLog.getLogEndOffset()).isGreaterThan(8);
 
         List<String> results = new ArrayList<>();
         for (int attempt = 0; attempt < 200; attempt++) {

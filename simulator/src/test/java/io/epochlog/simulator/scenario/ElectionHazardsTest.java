@@ -1,5 +1,10 @@
 package io.epochlog.simulator.scenario;
 
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -11,10 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochlog.simulator.scenario.Scenario.A;
-import static io.epochlog.simulator.scenario.Scenario.B;
-import static io.epochlog.simulator.scenario.Scenario.C;
 
 /** H11 to H16: ISR changes and elections. */
 final class ElectionHazardsTest {
@@ -86,18 +87,22 @@ final class ElectionHazardsTest {
         scenario.commitRecords(A, 10);
         scenario.startBrokers(C);
         scenario.waitUntil(() -> scenario.describeLog(C).equals("1:[0,10)"));
-        SimulatedCluster.CONTROLLER_IDS.forEach(id -> scenario.simulation.getNetwork().blockLink(A, id));
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                id -> scenario.simulation.getNetwork().blockLink(A, id));
         scenario.runForMs(50);
         scenario.getNode(C).kill();
         scenario.getNode(C).getDisk().wipe();
         scenario.partitionNode(C, List.of(A));
         scenario.startBrokers(C);
-        assertThat(scenario.cluster.getCount("controller_rejected_proposals_total")).isZero();
+        assertThat(scenario.cluster.getCount("controller_rejected_proposals_total"))
+                .isZero();
 
-        SimulatedCluster.CONTROLLER_IDS.forEach(id -> scenario.simulation.getNetwork().unblockLink(A, id));
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                id -> scenario.simulation.getNetwork().unblockLink(A, id));
         scenario.runForMs(500);
 
-        assertThat(scenario.cluster.getCount("controller_rejected_proposals_total")).isEqualTo(1);
+        assertThat(scenario.cluster.getCount("controller_rejected_proposals_total"))
+                .isEqualTo(1);
         assertThat(scenario.listIsr()).containsExactly(A, B);
     }
 
@@ -155,7 +160,8 @@ final class ElectionHazardsTest {
         scenario.waitUntil(scenario.cluster::isHealthy);
 
         assertThat(scenario.getLeaderId()).isIn(A, B);
-        assertThat(scenario.getState().lastRecoveryEpoch()).isEqualTo(scenario.getState().epoch());
+        assertThat(scenario.getState().lastRecoveryEpoch())
+                .isEqualTo(scenario.getState().epoch());
         scenario.awaitLog("1:[0,10) 3:[10,10)", A, B, C);
     }
 
@@ -175,12 +181,17 @@ final class ElectionHazardsTest {
         } else {
             scenario.getNode(A).kill();
         }
-        scenario.waitUntil(() -> IntStream.range(0, partitionCount).mapToObj(index -> new PartitionId(Scenario.TOPIC_ID, index))
-                .allMatch(partitionId -> scenario.isEpochCommitted(B, partitionId) || scenario.isEpochCommitted(C, partitionId)));
+        scenario.waitUntil(() -> IntStream.range(0, partitionCount)
+                .mapToObj(index -> new PartitionId(Scenario.TOPIC_ID, index))
+                .allMatch(partitionId ->
+                        scenario.isEpochCommitted(B, partitionId) || scenario.isEpochCommitted(C, partitionId)));
 
         assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(5_000);
-        assertThat(scenario.cluster.getCount("epoch_lookups_total") - lookupsBefore).isEqualTo(partitionCount);
-        assertThat(scenario.cluster.getCount("epoch_lookup_requests_total") - requestsBefore).as("one request from B to C, and one from C to B").isEqualTo(2);
+        assertThat(scenario.cluster.getCount("epoch_lookups_total") - lookupsBefore)
+                .isEqualTo(partitionCount);
+        assertThat(scenario.cluster.getCount("epoch_lookup_requests_total") - requestsBefore)
+                .as("one request from B to C, and one from C to B")
+                .isEqualTo(2);
         assertThat(scenario.getNode(B).getDisk().getSyncCount() - syncsBefore).isLessThan(20);
     }
 }

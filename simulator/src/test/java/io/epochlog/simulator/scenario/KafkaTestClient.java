@@ -6,6 +6,7 @@ import io.epochlog.kafka.ResponseFrame;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,11 +14,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -33,11 +31,12 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-
-import java.net.InetAddress;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
@@ -63,7 +62,11 @@ final class KafkaTestClient implements ClientConnection {
     /** Creates a batch whose records have the IDs that the promise checkers expect, and the timestamp 0. */
     static MemoryRecords createBatch(long producerId, int firstSequence, int recordCount) {
         SimpleRecord[] records = IntStream.range(firstSequence, firstSequence + recordCount)
-                .mapToObj(sequence -> new SimpleRecord(0, ByteBuffer.allocate(Long.BYTES).putLong((producerId << 32) + sequence).array()))
+                .mapToObj(sequence -> new SimpleRecord(
+                        0,
+                        ByteBuffer.allocate(Long.BYTES)
+                                .putLong((producerId << 32) + sequence)
+                                .array()))
                 .toArray(SimpleRecord[]::new);
         return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, firstSequence, records);
     }
@@ -77,15 +80,21 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     void sendProduce(int partitionIndex, MemoryRecords batch) {
-        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-        request.topicData().add(new ProduceRequestData.TopicProduceData().setName(Scenario.TOPIC_NAME)
-                .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setIndex(partitionIndex).setRecords(batch))));
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(Scenario.TOPIC_NAME)
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setIndex(partitionIndex)
+                                .setRecords(batch))));
         sendRequest(request, 12);
     }
 
     String receiveProduceResult() {
         return receiveResult(ProduceResponseData.class, response -> {
-            var partition = response.responses().iterator().next().partitionResponses().getFirst();
+            var partition =
+                    response.responses().iterator().next().partitionResponses().getFirst();
             return formatResult(partition.errorCode(), "offset=" + partition.baseOffset());
         });
     }
@@ -96,9 +105,20 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     String fetchRecords(long offset, int lastFetchedEpoch) {
-        var position = new FetchRequestData.FetchPartition().setFetchOffset(offset).setLastFetchedEpoch(lastFetchedEpoch).setPartitionMaxBytes(1 << 20);
-        Uuid topicId = new Uuid(Scenario.TOPIC_ID.getMostSignificantBits(), Scenario.TOPIC_ID.getLeastSignificantBits());
-        sendRequest(new FetchRequestData().setMaxWaitMs(50).setMinBytes(1).setTopics(List.of(new FetchRequestData.FetchTopic().setTopicId(topicId).setPartitions(List.of(position)))), 17);
+        var position = new FetchRequestData.FetchPartition()
+                .setFetchOffset(offset)
+                .setLastFetchedEpoch(lastFetchedEpoch)
+                .setPartitionMaxBytes(1 << 20);
+        Uuid topicId =
+                new Uuid(Scenario.TOPIC_ID.getMostSignificantBits(), Scenario.TOPIC_ID.getLeastSignificantBits());
+        sendRequest(
+                new FetchRequestData()
+                        .setMaxWaitMs(50)
+                        .setMinBytes(1)
+                        .setTopics(List.of(new FetchRequestData.FetchTopic()
+                                .setTopicId(topicId)
+                                .setPartitions(List.of(position)))),
+                17);
         return receiveResult(FetchResponseData.class, response -> {
             var partition = response.responses().getFirst().partitions().getFirst();
             var divergence = partition.divergingEpoch();
@@ -106,25 +126,40 @@ final class KafkaTestClient implements ClientConnection {
             if (partition.records() instanceof MemoryRecords records) {
                 records.records().forEach(record -> offsets.add(record.offset()));
             }
-            return formatResult(partition.errorCode(), divergence.endOffset() >= 0 ? "diverges at " + new LogPosition(divergence.epoch(), divergence.endOffset()) : "offsets=" + offsets);
+            return formatResult(
+                    partition.errorCode(),
+                    divergence.endOffset() >= 0
+                            ? "diverges at " + new LogPosition(divergence.epoch(), divergence.endOffset())
+                            : "offsets=" + offsets);
         });
     }
 
     /** Sends OffsetForLeaderEpoch. */
     String findEpochEnd(int consumerEpoch) {
         OffsetForLeaderEpochRequestData request = new OffsetForLeaderEpochRequestData().setReplicaId(-1);
-        request.topics().add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic().setTopic(Scenario.TOPIC_NAME)
-                .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(consumerEpoch))));
+        request.topics()
+                .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                        .setTopic(Scenario.TOPIC_NAME)
+                        .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                                .setLeaderEpoch(consumerEpoch))));
         sendRequest(request, 4);
         return receiveResult(OffsetForLeaderEpochResponseData.class, response -> {
             var partition = response.topics().iterator().next().partitions().getFirst();
-            return formatResult(partition.errorCode(), new LogPosition(partition.leaderEpoch(), partition.endOffset()).toString());
+            return formatResult(
+                    partition.errorCode(), new LogPosition(partition.leaderEpoch(), partition.endOffset()).toString());
         });
     }
 
     String listLatestOffset() {
-        var latest = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
-        sendRequest(new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic().setName(Scenario.TOPIC_NAME).setPartitions(List.of(latest)))), 7);
+        var latest =
+                new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        sendRequest(
+                new ListOffsetsRequestData()
+                        .setReplicaId(-1)
+                        .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                                .setName(Scenario.TOPIC_NAME)
+                                .setPartitions(List.of(latest)))),
+                7);
         return receiveResult(ListOffsetsResponseData.class, response -> {
             var partition = response.topics().getFirst().partitions().getFirst();
             return formatResult(partition.errorCode(), "offset=" + partition.offset());
@@ -134,17 +169,34 @@ final class KafkaTestClient implements ClientConnection {
     /** Returns -1 if the group has no coordinator yet. */
     int findCoordinatorId() {
         sendRequest(new FindCoordinatorRequestData().setKey(GROUP_ID), 3);
-        return Integer.parseInt(receiveResult(FindCoordinatorResponseData.class, response -> String.valueOf(response.errorCode() == 0 ? response.nodeId() : -1)));
+        return Integer.parseInt(receiveResult(
+                FindCoordinatorResponseData.class,
+                response -> String.valueOf(response.errorCode() == 0 ? response.nodeId() : -1)));
     }
 
     String commitGroupOffset(long offset) {
         var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset);
-        sendRequest(new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(Scenario.TOPIC_NAME).setPartitions(List.of(partition)))), 8);
-        return receiveResult(OffsetCommitResponseData.class, response -> formatResult(response.topics().getFirst().partitions().getFirst().errorCode(), "committed"));
+        sendRequest(
+                new OffsetCommitRequestData()
+                        .setGroupId(GROUP_ID)
+                        .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                .setName(Scenario.TOPIC_NAME)
+                                .setPartitions(List.of(partition)))),
+                8);
+        return receiveResult(
+                OffsetCommitResponseData.class,
+                response -> formatResult(
+                        response.topics().getFirst().partitions().getFirst().errorCode(), "committed"));
     }
 
     String fetchGroupOffset() {
-        sendRequest(new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic().setName(Scenario.TOPIC_NAME).setPartitionIndexes(List.of(0)))), 7);
+        sendRequest(
+                new OffsetFetchRequestData()
+                        .setGroupId(GROUP_ID)
+                        .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                                .setName(Scenario.TOPIC_NAME)
+                                .setPartitionIndexes(List.of(0)))),
+                7);
         return receiveResult(OffsetFetchResponseData.class, response -> {
             if (response.errorCode() != 0) {
                 return Errors.forCode(response.errorCode()).name();
@@ -181,9 +233,13 @@ final class KafkaTestClient implements ClientConnection {
 
     private void sendRequest(ApiMessage request, int version) {
         ApiKeys apiKey = ApiKeys.forId(request.apiKey());
-        RequestHeaderData header = new RequestHeaderData().setRequestApiKey(apiKey.id).setRequestApiVersion((short) version).setClientId("scenario");
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(apiKey.id)
+                .setRequestApiVersion((short) version)
+                .setClientId("scenario");
         openRequests.add(header);
-        loop.execute(session.decodeRequest(RequestUtils.serialize(header, apiKey.requestHeaderVersion((short) version), request, (short) version)));
+        loop.execute(session.decodeRequest(RequestUtils.serialize(
+                header, apiKey.requestHeaderVersion((short) version), request, (short) version)));
     }
 
     private <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {

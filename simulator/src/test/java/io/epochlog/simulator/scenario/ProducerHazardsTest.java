@@ -1,17 +1,18 @@
 package io.epochlog.simulator.scenario;
 
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.testkit.InMemoryMetrics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochlog.simulator.scenario.Scenario.A;
-import static io.epochlog.simulator.scenario.Scenario.B;
-import static io.epochlog.simulator.scenario.Scenario.C;
 
 /** H17 to H22. Each begins with {@code 1:[0,10)} committed under leader A, in partition 0 of two. */
 final class ProducerHazardsTest {
@@ -150,7 +151,8 @@ final class ProducerHazardsTest {
         InMemoryMetrics metrics = scenario.getNode(followerId).getMetrics();
         long expectedCount = metrics.getCount("storage_checkpoints_total") + 2;
         for (int sequence = 0; metrics.getCount("storage_checkpoints_total") < expectedCount; sequence += 5) {
-            assertThat(scenario.connectClient(leaderId).produceBatch(1, createBatch(sequence))).isEqualTo("offset=" + sequence);
+            assertThat(scenario.connectClient(leaderId).produceBatch(1, createBatch(sequence)))
+                    .isEqualTo("offset=" + sequence);
             assertThat(sequence).isLessThan(1_000);
         }
         scenario.stopBroker(followerId);

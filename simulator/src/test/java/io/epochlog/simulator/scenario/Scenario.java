@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -15,11 +17,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all scenarios share: one topic on production brokers, and logs described as diagrams. The diagram {@code
@@ -59,7 +59,10 @@ abstract class Scenario {
     }
 
     List<Integer> listIsr() {
-        return getState().isr().stream().map(BrokerIncarnation::brokerId).sorted().toList();
+        return getState().isr().stream()
+                .map(BrokerIncarnation::brokerId)
+                .sorted()
+                .toList();
     }
 
     PartitionLog getLog(int brokerId) {
@@ -106,7 +109,9 @@ abstract class Scenario {
         }
         List<String> ranges = new ArrayList<>();
         for (EpochEntry entry : log.getEpochHistory().getEntries()) {
-            long endOffset = log.getEpochHistory().findEpochEnd(entry.epoch(), log.getLogEndOffset()).offset();
+            long endOffset = log.getEpochHistory()
+                    .findEpochEnd(entry.epoch(), log.getLogEndOffset())
+                    .offset();
             Integer label = findEpochLabel(entry.epoch());
             if (label != null || endOffset > entry.startOffset()) {
                 ranges.add(label + ":[" + entry.startOffset() + "," + endOffset + ")");
@@ -118,7 +123,12 @@ abstract class Scenario {
     /** Waits until each broker durably holds {@code diagram}, and requires the same bytes on all of them. */
     void awaitLog(String diagram, int... brokerIds) {
         for (int brokerId : brokerIds) {
-            simulation.tryRunUntil(() -> describeLog(brokerId).equals(diagram) && getLog(brokerId).getDurablePosition().equals(getLog(brokerId).getEndPosition()), TIMEOUT_MS);
+            simulation.tryRunUntil(
+                    () -> describeLog(brokerId).equals(diagram)
+                            && getLog(brokerId)
+                                    .getDurablePosition()
+                                    .equals(getLog(brokerId).getEndPosition()),
+                    TIMEOUT_MS);
             assertThat(describeLog(brokerId)).as("log of brokerId=%d", brokerId).isEqualTo(diagram);
             assertThat(readBatches(brokerId)).isEqualTo(readBatches(brokerIds[0]));
         }
@@ -132,11 +142,17 @@ abstract class Scenario {
             List<ByteBuffer> results = new ArrayList<>();
             log.read(offset, log.getLogEndOffset(), 1 << 20, results::add);
             waitUntil(() -> !results.isEmpty());
-            assertThat(results.getFirst().remaining()).as("bytes at offset=%d", offset).isPositive();
-            for (RecordBatch batch : MemoryRecords.readableRecords(results.getFirst()).batches()) {
+            assertThat(results.getFirst().remaining())
+                    .as("bytes at offset=%d", offset)
+                    .isPositive();
+            for (RecordBatch batch :
+                    MemoryRecords.readableRecords(results.getFirst()).batches()) {
                 batch.ensureValid();
-                assertThat(offset).isBetween(batch.baseOffset(), batches.isEmpty() ? batch.lastOffset() : batch.baseOffset());
-                assertThat(List.of(batch.baseOffset(), batch.lastOffset())).extracting(log.getEpochHistory()::findEpochAt).containsOnly(batch.partitionLeaderEpoch());
+                assertThat(offset)
+                        .isBetween(batch.baseOffset(), batches.isEmpty() ? batch.lastOffset() : batch.baseOffset());
+                assertThat(List.of(batch.baseOffset(), batch.lastOffset()))
+                        .extracting(log.getEpochHistory()::findEpochAt)
+                        .containsOnly(batch.partitionLeaderEpoch());
                 batches.add(batch);
                 offset = batch.nextOffset();
             }

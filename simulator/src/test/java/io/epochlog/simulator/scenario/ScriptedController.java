@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
@@ -28,7 +30,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A controller whose elections the scenario makes. It accepts each current proposal, unless it is told to hold them. */
 final class ScriptedController {
@@ -55,7 +56,8 @@ final class ScriptedController {
     /** Registers the broker's next incarnation. */
     ControllerChannel registerBroker(NodeRuntime runtime) {
         BrokerState previous = image.findBroker(runtime.nodeId());
-        BrokerIncarnation identity = new BrokerIncarnation(runtime.nodeId(), previous == null ? 1 : previous.identity().incarnation() + 1);
+        BrokerIncarnation identity = new BrokerIncarnation(
+                runtime.nodeId(), previous == null ? 1 : previous.identity().incarnation() + 1);
         String host = "broker" + runtime.nodeId();
         BrokerProfile profile = new BrokerProfile(new Endpoint(host, 9092), new Endpoint(host, 9093), "", host);
         commitRecords(List.of(new MetadataRecord.PutBroker(new BrokerState(identity, profile, true, false))));
@@ -65,12 +67,15 @@ final class ScriptedController {
 
     void markDead(int brokerId) {
         BrokerState broker = Objects.requireNonNull(image.findBroker(brokerId));
-        commitRecords(List.of(new MetadataRecord.PutBroker(new BrokerState(broker.identity(), broker.profile(), false, false))));
+        commitRecords(List.of(
+                new MetadataRecord.PutBroker(new BrokerState(broker.identity(), broker.profile(), false, false))));
     }
 
     /** Assigns every partition; the first member of the ISR leads. */
     void electLeader(int epoch, int... isrBrokerIds) {
-        List<BrokerIncarnation> isr = Arrays.stream(isrBrokerIds).mapToObj(id -> Objects.requireNonNull(image.findBroker(id)).identity()).toList();
+        List<BrokerIncarnation> isr = Arrays.stream(isrBrokerIds)
+                .mapToObj(id -> Objects.requireNonNull(image.findBroker(id)).identity())
+                .toList();
         List<MetadataRecord> records = new ArrayList<>();
         if (image.findTopic(Scenario.TOPIC_ID) == null) {
             records.add(new MetadataRecord.PutTopic(Scenario.TOPIC_ID, Scenario.TOPIC_NAME, TopicConfig.DEFAULTS));
@@ -79,7 +84,9 @@ final class ScriptedController {
             PartitionId partitionId = new PartitionId(Scenario.TOPIC_ID, index);
             PartitionState previous = image.findPartition(partitionId);
             int version = previous == null ? 0 : previous.version() + 1;
-            records.add(new MetadataRecord.PutPartition(partitionId, new PartitionState(REPLICAS, List.of(), isr.getFirst(), epoch, version, isr, null, -1, -1)));
+            records.add(new MetadataRecord.PutPartition(
+                    partitionId,
+                    new PartitionState(REPLICAS, List.of(), isr.getFirst(), epoch, version, isr, null, -1, -1)));
         }
         commitRecords(records);
     }
@@ -125,8 +132,23 @@ final class ScriptedController {
         }
     }
 
-    private void changePartition(PartitionId partitionId, PartitionState state, List<BrokerIncarnation> isr, @Nullable LineageEntry lastStart) {
-        commitRecords(List.of(new MetadataRecord.PutPartition(partitionId, new PartitionState(REPLICAS, List.of(), state.leader(), state.epoch(), state.version() + 1, isr, lastStart, -1, -1))));
+    private void changePartition(
+            PartitionId partitionId,
+            PartitionState state,
+            List<BrokerIncarnation> isr,
+            @Nullable LineageEntry lastStart) {
+        commitRecords(List.of(new MetadataRecord.PutPartition(
+                partitionId,
+                new PartitionState(
+                        REPLICAS,
+                        List.of(),
+                        state.leader(),
+                        state.epoch(),
+                        state.version() + 1,
+                        isr,
+                        lastStart,
+                        -1,
+                        -1))));
     }
 
     private void commitRecords(List<MetadataRecord> records) {
@@ -173,7 +195,12 @@ final class ScriptedController {
         @Override
         public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
             assertThat(request).isInstanceOf(ControllerRequest.RefreshMetadata.class);
-            loop.scheduleMs(1, () -> callback.accept(appliedImage.getIndex() == image.getIndex() ? new ControllerReply.Success() : new ControllerReply.Failure(ControllerError.TIMED_OUT, "the metadata is held")));
+            loop.scheduleMs(
+                    1,
+                    () -> callback.accept(
+                            appliedImage.getIndex() == image.getIndex()
+                                    ? new ControllerReply.Success()
+                                    : new ControllerReply.Failure(ControllerError.TIMED_OUT, "the metadata is held")));
         }
 
         @Override

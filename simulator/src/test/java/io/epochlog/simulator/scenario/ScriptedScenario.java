@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.kafka.KafkaApi;
 import io.epochlog.kafka.KafkaApiSettings;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -24,11 +26,9 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Production storage, replication and Kafka API under a {@link ScriptedController}, for exact epochs and timing. */
 final class ScriptedScenario extends Scenario {
@@ -50,7 +50,14 @@ final class ScriptedScenario extends Scenario {
     }
 
     void setLookupEpochCount(int epochCount) {
-        settings = new ReplicationSettings(settings.sendIntervalNanos(), settings.stallTimeoutMs(), settings.liveWindowBytes(), settings.catchUpWindowBytes(), settings.maxReadBytes(), epochCount, settings.retentionIntervalMs());
+        settings = new ReplicationSettings(
+                settings.sendIntervalNanos(),
+                settings.stallTimeoutMs(),
+                settings.liveWindowBytes(),
+                settings.catchUpWindowBytes(),
+                settings.maxReadBytes(),
+                epochCount,
+                settings.retentionIntervalMs());
     }
 
     /** Sets the size of the batches that {@link #startBroker} writes. It must divide the length of every epoch. */
@@ -72,7 +79,14 @@ final class ScriptedScenario extends Scenario {
     /** Starts a broker that durably holds {@code diagram}. */
     void startBroker(int brokerId, String diagram, long highWatermark) {
         NodeRuntime base = getNode(brokerId).start();
-        NodeRuntime runtime = new NodeRuntime(brokerId, base.loop(), base.threads(), base.disk(), getProxy(brokerId).wrapNetwork(base.network()), base.random(), base.metrics());
+        NodeRuntime runtime = new NodeRuntime(
+                brokerId,
+                base.loop(),
+                base.threads(),
+                base.disk(),
+                getProxy(brokerId).wrapNetwork(base.network()),
+                base.random(),
+                base.metrics());
         LogStore store = openStore(runtime);
         ControllerChannel channel = controller.registerBroker(runtime);
         BrokerIncarnation identity = Objects.requireNonNull(channel.getIdentity());
@@ -95,10 +109,11 @@ final class ScriptedScenario extends Scenario {
         DiskReport report = store.getDiskReport();
         assertThat(report.allPartitionsDamaged()).isFalse();
         assertThat(report.damagedPartitions()).isEmpty();
-        store.beginIncarnation(Objects.requireNonNull(getImage().getClusterId()), identity.incarnation(), report, () -> {
-            writeDiagram(store.getOrCreateLog(PARTITION_ID), diagram, highWatermark);
-            store.awaitDurable(() -> replicas.beginIncarnation(identity));
-        });
+        store.beginIncarnation(
+                Objects.requireNonNull(getImage().getClusterId()), identity.incarnation(), report, () -> {
+                    writeDiagram(store.getOrCreateLog(PARTITION_ID), diagram, highWatermark);
+                    store.awaitDurable(() -> replicas.beginIncarnation(identity));
+                });
         waitUntil(replicas::isServing);
     }
 
@@ -119,18 +134,21 @@ final class ScriptedScenario extends Scenario {
     }
 
     @Override
-    @Nullable PartitionLog findLog(int brokerId, PartitionId partitionId) {
+    @Nullable
+    PartitionLog findLog(int brokerId, PartitionId partitionId) {
         return getBroker(brokerId).store().findLog(partitionId);
     }
 
     @Override
-    @Nullable PartitionLeader findLeader(int brokerId, PartitionId partitionId) {
+    @Nullable
+    PartitionLeader findLeader(int brokerId, PartitionId partitionId) {
         return getBroker(brokerId).replicas().findLeader(partitionId);
     }
 
     @Override
     KafkaTestClient connectClient(int brokerId) {
-        return new KafkaTestClient(simulation, getBroker(brokerId).loop(), getBroker(brokerId).api()::openSession);
+        return new KafkaTestClient(
+                simulation, getBroker(brokerId).loop(), getBroker(brokerId).api()::openSession);
     }
 
     @Override
@@ -158,7 +176,8 @@ final class ScriptedScenario extends Scenario {
             assertThat(log.getLogEndOffset()).as("start of %s", range.group()).isEqualTo(startOffset);
             log.startEpoch(epoch);
             for (int offset = startOffset; offset < Integer.parseInt(range.group(3)); offset += recordsPerBatch) {
-                ByteBuffer batch = KafkaTestClient.createBatch(epoch, offset - startOffset, recordsPerBatch).buffer();
+                ByteBuffer batch = KafkaTestClient.createBatch(epoch, offset - startOffset, recordsPerBatch)
+                        .buffer();
                 BatchHeader.assignPosition(batch, 0, offset, epoch);
                 log.append(batch);
             }

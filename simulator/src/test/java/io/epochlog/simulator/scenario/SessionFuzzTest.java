@@ -1,5 +1,10 @@
 package io.epochlog.simulator.scenario;
 
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,10 +14,6 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochlog.simulator.scenario.Scenario.A;
-import static io.epochlog.simulator.scenario.Scenario.B;
-import static io.epochlog.simulator.scenario.Scenario.C;
 
 /**
  * Changes the messages of live sessions. A broker may only close the connection: the simulation fails on any exception
@@ -31,7 +32,10 @@ final class SessionFuzzTest {
                 runSeed(seed, towardsLeader);
             } catch (AssertionError | RuntimeException e) {
                 Throwable cause = e.getCause() == null ? e : e.getCause();
-                firstSeedsByFailure.putIfAbsent(cause.toString().replaceAll("-?\\d+", "N") + Arrays.stream(cause.getStackTrace()).limit(6).toList(), seed);
+                firstSeedsByFailure.putIfAbsent(
+                        cause.toString().replaceAll("-?\\d+", "N")
+                                + Arrays.stream(cause.getStackTrace()).limit(6).toList(),
+                        seed);
             }
         }
         assertThat(firstSeedsByFailure).isEmpty();
@@ -66,7 +70,8 @@ final class SessionFuzzTest {
         // A restart replays what the sessions wrote, and fails if it finds damage.
         List.of(A, B, C).forEach(scenario::stopBroker);
         scenario.startBrokers(A, B, C);
-        assertThat(scenario.readBatches(A)).startsWith(leaderBatches.toArray(org.apache.kafka.common.record.internal.RecordBatch[]::new));
+        assertThat(scenario.readBatches(A))
+                .startsWith(leaderBatches.toArray(org.apache.kafka.common.record.internal.RecordBatch[]::new));
         for (int followerId : List.of(B, C)) {
             for (var batch : scenario.readBatches(followerId)) {
                 assertThat(batch.baseOffset() % 5).isZero();
@@ -95,7 +100,10 @@ final class SessionFuzzTest {
                 case 2, 3 -> bytes[index] = (byte) (bytes[index] + random.nextInt(-8, 9));
                 case 4 -> bytes[index] = (byte) random.nextInt(256);
                 case 5 -> bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length + 8));
-                case 6 -> bytes = earlierMessages.get(random.nextInt(earlierMessages.size())).clone();
+                case 6 ->
+                    bytes = earlierMessages
+                            .get(random.nextInt(earlierMessages.size()))
+                            .clone();
                 default -> {}
             }
             return ByteBuffer.wrap(bytes);

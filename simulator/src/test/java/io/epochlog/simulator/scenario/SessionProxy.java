@@ -106,11 +106,14 @@ final class SessionProxy {
 
         @Override
         public void handleMessage(ByteBuffer message) {
-            ByteBuffer copy = ByteBuffer.allocate(message.remaining()).put(message).flip();
+            ByteBuffer copy =
+                    ByteBuffer.allocate(message.remaining()).put(message).flip();
             boolean held = !heldResponses.isEmpty();
             if (LeaderMessage.CODEC.decode(copy.duplicate()) instanceof LeaderMessage.Response response) {
                 response.answers().forEach(answer -> trace.add("answer " + answer.epochEnds()));
-                held |= holdConditions.getOrDefault(getRemoteNodeId(), _ -> false).test(response);
+                held |= holdConditions
+                        .getOrDefault(getRemoteNodeId(), _ -> false)
+                        .test(response);
             }
             if (held) {
                 heldResponses.add(copy);

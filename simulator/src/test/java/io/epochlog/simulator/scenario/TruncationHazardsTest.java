@@ -1,5 +1,10 @@
 package io.epochlog.simulator.scenario;
 
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.replication.protocol.FollowerMessage;
 import java.util.HashSet;
@@ -8,10 +13,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochlog.simulator.scenario.Scenario.A;
-import static io.epochlog.simulator.scenario.Scenario.B;
-import static io.epochlog.simulator.scenario.Scenario.C;
 
 /** H1 to H10, and R9. An election always adds a history entry (R3), so a leader's diagram often ends in an empty epoch. */
 final class TruncationHazardsTest {
@@ -52,14 +53,23 @@ final class TruncationHazardsTest {
         scenario.electLeader(4, A, B);
 
         scenario.awaitLog("1:[0,21) 3:[21,30) 4:[30,30)", A, B);
-        assertThat(scenario.getProxy(B).getTrace()).containsExactly("lookup [2, 1]", "answer [1:21, 1:21]", "fetch 1:11");
+        assertThat(scenario.getProxy(B).getTrace())
+                .containsExactly("lookup [2, 1]", "answer [1:21, 1:21]", "fetch 1:11");
     }
 
     @Test
     void h04SeveralRoundsAppendNothingInBetween() {
         scenario.setLookupEpochCount(1);
 
-        assertThat(runH4()).containsExactly("lookup [4]", "answer [3:20]", "lookup [2]", "answer [1:10]", "lookup [1]", "answer [1:10]", "fetch 1:5");
+        assertThat(runH4())
+                .containsExactly(
+                        "lookup [4]",
+                        "answer [3:20]",
+                        "lookup [2]",
+                        "answer [1:10]",
+                        "lookup [1]",
+                        "answer [1:10]",
+                        "fetch 1:5");
     }
 
     @Test
@@ -72,9 +82,18 @@ final class TruncationHazardsTest {
     void h05DivergingFetchDoesNotAdvanceTheLeadersHighWatermark() {
         startH3Logs();
         LogPosition diverging = new LogPosition(2, 16);
-        scenario.getProxy(B).editRequests(message -> FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch
-                ? FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(List.of(), List.of(), List.of(new FollowerMessage.FetchStart(0, Scenario.PARTITION_ID, 4, diverging)), List.of(new FollowerMessage.DurablePosition(0, 2, 16)), 1 << 20, 1 << 20, 0))
-                : message);
+        scenario.getProxy(B)
+                .editRequests(message ->
+                        FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch
+                                ? FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
+                                        List.of(),
+                                        List.of(),
+                                        List.of(new FollowerMessage.FetchStart(0, Scenario.PARTITION_ID, 4, diverging)),
+                                        List.of(new FollowerMessage.DurablePosition(0, 2, 16)),
+                                        1 << 20,
+                                        1 << 20,
+                                        0))
+                                : message);
 
         scenario.electLeader(4, A, B);
         scenario.runForMs(3_000);
@@ -108,7 +127,8 @@ final class TruncationHazardsTest {
         scenario.electLeader(3, A, B);
 
         scenario.awaitLog("1:[0,10) 3:[10,10)", A, B);
-        assertThat(scenario.getProxy(B).getTrace()).containsExactly("lookup [2, 1]", "answer [1:10, 1:10]", "fetch 1:10");
+        assertThat(scenario.getProxy(B).getTrace())
+                .containsExactly("lookup [2, 1]", "answer [1:10, 1:10]", "fetch 1:10");
     }
 
     @Test
@@ -199,7 +219,8 @@ final class TruncationHazardsTest {
             int recordCount = attempt.readBatches(B).size();
             // Producer 2 wrote epoch 2, so its sequence 5 was at offset 15.
             attempt.electLeader(5, B, A);
-            assertThat(attempt.connectClient(B).produceBatch(0, KafkaTestClient.createBatch(2, 5, 1))).isEqualTo("offset=15");
+            assertThat(attempt.connectClient(B).produceBatch(0, KafkaTestClient.createBatch(2, 5, 1)))
+                    .isEqualTo("offset=15");
             assertThat(attempt.getLog(B).getLogEndOffset()).isEqualTo(recordCount == 15 ? 16 : 30);
         }
 
@@ -217,9 +238,11 @@ final class TruncationHazardsTest {
         twoPartitions.runForMs(5_000);
 
         twoPartitions.awaitLog("1:[0,10)", B);
-        assertThat(twoPartitions.getNode(B).getMetrics().readGauge("stopped_replicas")).isEqualTo(1);
+        assertThat(twoPartitions.getNode(B).getMetrics().readGauge("stopped_replicas"))
+                .isEqualTo(1);
         assertThat(twoPartitions.sendRecords(A, 1).receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS");
-        assertThat(twoPartitions.connectClient(A).produceBatch(1, KafkaTestClient.createBatch(7, 0, 1))).isEqualTo("offset=0");
+        assertThat(twoPartitions.connectClient(A).produceBatch(1, KafkaTestClient.createBatch(7, 0, 1)))
+                .isEqualTo("offset=0");
     }
 
     private void startH3Logs() {

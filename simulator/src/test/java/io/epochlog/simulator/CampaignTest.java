@@ -1,0 +1,18 @@
+package io.epochlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The quick campaign, and the reproducibility of its seeds. */
+final class CampaignTest {
+    @Test
+    void quickCampaignKeepsEveryPromiseAndReachesEveryRareBranch() throws InterruptedException {
+        Campaign.Report report = Campaign.runSeeds(
+                1, Campaign.MIN_SEEDS_FOR_COVERAGE, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+
+        assertThat(report.failures()).isEmpty();
+        assertThat(report.missedBranches()).isEmpty();
+        assertThat(report.hasPassed()).isTrue();
+    }
+}

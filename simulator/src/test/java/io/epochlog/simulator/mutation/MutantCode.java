@@ -1,0 +1,74 @@
+package io.epochlog.simulator.mutation;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.SequenceCheck;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Deliberately incorrect code that patched production classes call. */
+public final class MutantCode {
+    private static volatile String enabledMutationName = "";
+
+    private MutantCode() {}
+
+    public static void enableMutation(String mutationName) {
+        enabledMutationName = mutationName;
+    }
+
+    public static boolean isEnabled(String mutationName) {
+        return enabledMutationName.equals(mutationName);
+    }
+
+    /** Identifies an ISR member by its broker ID alone. */
+    public static List<BrokerIncarnation> listCandidatesByBrokerId(MetadataImage image, PartitionState partition) {
+        List<Integer> brokerIds = partition.lastStart() == null
+                ? partition.replicas()
+                : partition.isr().stream().map(BrokerIncarnation::brokerId).toList();
+        return brokerIds.stream()
+                .map(image::findBroker)
+                .filter(Objects::nonNull)
+                .filter(BrokerState::live)
+                .map(BrokerState::identity)
+                .toList();
+    }
+
+    /** Omits the empty epochs at the log end. */
+    public static LogPosition getLastRecordPosition(PartitionLog log) {
+        return new LogPosition(log.getEpochHistory().findEpochAt(log.getLogEndOffset() - 1), log.getLogEndOffset());
+    }
+
+    /** Compares offsets before epochs. */
+    public static Object selectLongest(Collection<LogPosition> positions) {
+        return Collections.max(
+                positions, Comparator.comparingLong(LogPosition::offset).thenComparingInt(LogPosition::epoch));
+    }
+
+    public static long getOffsetInAnyEpoch(Object inSyncSet, LogPosition position) {
+        return position.offset();
+    }
+
+    /** Returns the high watermark's position, unless the shared prefix ends earlier. */
+    public static LogPosition limitToHighWatermark(LogPosition sharedEnd, PartitionLog log) {
+        long highWatermark = log.getHighWatermark();
+        return sharedEnd.offset() <= highWatermark
+                ? sharedEnd
+                : new LogPosition(log.getEpochHistory().findEpochAt(highWatermark), highWatermark);
+    }
+
+    /** Recognizes a retry only if its original is committed. */
+    public static SequenceCheck checkCommittedSequence(
+            PartitionLog log, long producerId, short producerEpoch, int firstSequence, int recordCount) {
+        SequenceCheck check = log.checkSequence(producerId, producerEpoch, firstSequence, recordCount);
+        return check instanceof SequenceCheck.Duplicate(long baseOffset) && baseOffset >= log.getHighWatermark()
+                ? new SequenceCheck.Next()
+                : check;
+    }
+}

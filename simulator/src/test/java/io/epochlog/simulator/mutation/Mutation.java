@@ -1,0 +1,51 @@
+package io.epochlog.simulator.mutation;
+
+import io.epochlog.storage.PartitionLog;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.util.List;
+
+/** One broken rule each. */
+@SuppressWarnings("ImmutableEnumChecker")
+enum Mutation {
+    R2_RESTARTED_BROKER_STAYS_MEMBER(Patch.redirectCall(
+            "controller.LeaderElections#reconcilePartition -> listCleanCandidates", "listCandidatesByBrokerId")),
+    R3_POSITION_OMITS_EMPTY_EPOCHS(Patch.redirectCall(
+            "replication.RecoveryCandidate#reportPosition -> getEndPosition", "getLastRecordPosition")),
+    R3_COMMIT_WITHOUT_EPOCH_START(
+            Patch.redirectCall("replication.InSyncSet#computeCommitOffset -> getOffsetInEpoch", "getOffsetInAnyEpoch")),
+    R5_COMMIT_SKIPS_STALLED_MEMBER(
+            Patch.renameCall("replication.InSyncSet#computeCommitOffset -> isRequired", "isHealthyMember")),
+    R5_FOLLOWER_REPORTS_UNSYNCED_END(
+            Patch.renameCall("replication.Follower#addPosition -> getDurablePosition", "getEndPosition")),
+    /** The leader refuses the diverging fetch that follows, so the effect is a follower that never catches up. */
+    R6_SINGLE_LOOKUP_ROUND(Patch.replaceCall(
+            "replication.TruncationSearch#applyAnswers -> applyRound",
+            (code, call) -> code.with(call)
+                    .aload(0)
+                    .iconst_1()
+                    .putfield(call.owner().asSymbol(), "complete", ConstantDescs.CD_boolean))),
+    R6_TRUNCATION_TO_HIGH_WATERMARK(Patch.replaceCall(
+            "replication.Follower#handleAnswer -> getResult", (code, call) -> {
+                code.with(call)
+                        .aload(0)
+                        .getfield(
+                                ClassDesc.of("io.epochlog.replication.Follower"),
+                                "log",
+                                ClassDesc.of(PartitionLog.class.getName()));
+                Patch.invokeMutantCode(code, "limitToHighWatermark");
+            })),
+    R8_FIRST_REPORT_WINS(Patch.overrideResult("controller.RecoveryElections#handleReport -> isDecidable", true)),
+    R8_LONGEST_LOG_WINS(Patch.redirectCall("controller.RecoveryElections#selectHighest -> max", "selectLongest")),
+    ACKNOWLEDGEMENT_WITHOUT_FSYNC(
+            Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
+    DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(
+            Patch.redirectCall("replication.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),
+    LINEAGE_IGNORED(Patch.overrideResult("replication.DivergenceLookup#searchLineage -> isEmpty", true));
+
+    final List<Patch> patches;
+
+    Mutation(Patch... patches) {
+        this.patches = List.of(patches);
+    }
+}

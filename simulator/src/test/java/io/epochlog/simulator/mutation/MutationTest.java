@@ -1,0 +1,73 @@
+package io.epochlog.simulator.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.simulator.SeedRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Breaks one rule at a time, and requires that a promise checker fails on a seed that the product passes. */
+final class MutationTest {
+    /** With this property set to a seed count, each mutant runs all those seeds, and its detection rate is printed. */
+    private static final int MEASURED_SEED_COUNT = Integer.getInteger("mutation.seeds", 0);
+
+    /** Over ten times the mean for the rarest detection, so that a change of the schedules does not fail the test. */
+    private static final int SEED_BUDGET = 600;
+
+    private static final MutantLoader MUTANTS = new MutantLoader();
+
+    @ParameterizedTest
+    @EnumSource(Mutation.class)
+    void promiseCheckerDetectsMutation(Mutation mutation) throws ReflectiveOperationException {
+        MUTANTS.enableMutation(mutation);
+        int seedBudget = MEASURED_SEED_COUNT > 0 ? MEASURED_SEED_COUNT : SEED_BUDGET;
+        int chunkSize = Runtime.getRuntime().availableProcessors();
+        List<Detection> detections = new ArrayList<>();
+        for (int firstSeed = 1; firstSeed <= seedBudget; firstSeed += chunkSize) {
+            int endSeed = MEASURED_SEED_COUNT > 0 ? seedBudget + 1 : firstSeed + chunkSize;
+            detections.addAll(IntStream.range(firstSeed, endSeed)
+                    .parallel()
+                    .mapToObj(seed -> findDetection(seed))
+                    .flatMap(Optional::stream)
+                    .toList());
+            if (MEASURED_SEED_COUNT > 0 || detections.stream().anyMatch(Detection::isPromiseViolation)) {
+                break;
+            }
+        }
+
+        Optional<Detection> first =
+                detections.stream().filter(Detection::isPromiseViolation).findFirst();
+        System.out.printf(
+                "%s: failuresByCheck=%s first=%s%n",
+                mutation,
+                detections.stream()
+                        .collect(Collectors.groupingBy(Detection::check, TreeMap::new, Collectors.counting())),
+                first.orElse(null));
+        assertThat(first)
+                .as("a violation of P1 to P5, or of progress, within seedBudget=%d", seedBudget)
+                .isPresent();
+        assertThat(SeedRun.runSeed(first.orElseThrow().seed()).failure())
+                .as("failure of the same seed without the mutation")
+                .isNull();
+    }
+
+    private static Optional<Detection> findDetection(int seed) {
+        return Optional.ofNullable(MUTANTS.findFailure(seed)).map(failure -> {
+            String message = failure.lines().findFirst().orElseThrow();
+            String check = message.split("[ :]", -1)[0];
+            return new Detection(seed, check.matches("P\\d|progress") ? check : "invariant", message);
+        });
+    }
+
+    private record Detection(int seed, String check, String message) {
+        boolean isPromiseViolation() {
+            return !check.equals("invariant");
+        }
+    }
+}

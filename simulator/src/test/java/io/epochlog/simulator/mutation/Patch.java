@@ -1,0 +1,83 @@
+package io.epochlog.simulator.mutation;
+
+import io.epochlog.runtime.Invariants;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+
+/** Replaces each call of {@code calleeName} in the methods named {@code methodName} of one production class. */
+record Patch(
+        String className,
+        String methodName,
+        String calleeName,
+        BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+    /** Parses a call site such as {@code "replication.Leader#review -> failOverdue"}. */
+    static Patch replaceCall(String callSite, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+        String[] parts = callSite.split("#| -> ", -1);
+        return new Patch("io.epochlog." + parts[0], parts[1], parts[2], replacement);
+    }
+
+    /** Calls another method of the same receiver, with the same signature. */
+    static Patch renameCall(String callSite, String newCalleeName) {
+        return replaceCall(
+                callSite,
+                (code, call) -> code.invoke(
+                        call.opcode(), call.owner().asSymbol(), newCalleeName, call.typeSymbol(), call.isInterface()));
+    }
+
+    /** Passes the receiver and the arguments to a method of {@link MutantCode} instead. */
+    static Patch redirectCall(String callSite, String mutantMethodName) {
+        return replaceCall(callSite, (code, _) -> invokeMutantCode(code, mutantMethodName));
+    }
+
+    /** Keeps the call, but replaces its boolean result. */
+    static Patch overrideResult(String callSite, boolean result) {
+        return replaceCall(callSite, (code, call) -> code.with(call).pop().loadConstant(result ? 1 : 0));
+    }
+
+    static void invokeMutantCode(CodeBuilder code, String mutantMethodName) {
+        Method method = Arrays.stream(MutantCode.class.getMethods())
+                .filter(candidate -> candidate.getName().equals(mutantMethodName))
+                .findFirst()
+                .orElseThrow();
+        MethodTypeDesc type = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                .describeConstable()
+                .orElseThrow();
+        code.invokestatic(ClassDesc.of(MutantCode.class.getName()), mutantMethodName, type);
+    }
+
+    /** Makes the replacement conditional on the mutation being enabled. Fails if the call site no longer exists, so that a refactoring cannot silently disable a mutation. */
+    byte[] transformClass(byte[] classBytes, String mutationName) {
+        ClassFile classFile =
+                ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(ClassHierarchyResolver.defaultResolver()
+                        .orElse(ClassHierarchyResolver.ofResourceParsing(Patch.class.getClassLoader()))));
+        AtomicInteger matchCount = new AtomicInteger();
+        byte[] patchedBytes = classFile.transformClass(
+                classFile.parse(classBytes),
+                ClassTransform.transformingMethodBodies(
+                        method -> method.methodName().equalsString(methodName), (code, element) -> {
+                            if (element instanceof InvokeInstruction call
+                                    && call.name().equalsString(calleeName)) {
+                                matchCount.incrementAndGet();
+                                code.loadConstant(mutationName);
+                                invokeMutantCode(code, "isEnabled");
+                                code.ifThenElse(
+                                        mutant -> replacement.accept(mutant, call), original -> original.with(call));
+                            } else {
+                                code.with(element);
+                            }
+                        }));
+        Invariants.checkState(
+                matchCount.get() > 0, "%s#%s does not call %s; update the mutation", className, methodName, calleeName);
+        return patchedBytes;
+    }
+}
