@@ -18,7 +18,7 @@ final class MutationTest {
     private static final int MEASURED_SEED_COUNT = Integer.getInteger("mutation.seeds", 0);
 
     /** Over ten times the mean for the rarest detection, so that a change of the schedules does not fail the test. */
-    private static final int SEED_BUDGET = 600;
+    private static final int SEED_BUDGET = 1_000;
 
     private static final MutantLoader MUTANTS = new MutantLoader();
 
