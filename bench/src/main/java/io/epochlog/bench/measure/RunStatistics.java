@@ -60,6 +60,18 @@ public final class RunStatistics {
         return endToEnd;
     }
 
+    public LatencySeries getAcknowledgement() {
+        return acknowledgement;
+    }
+
+    public LatencySeries getSendDelay() {
+        return sendDelay;
+    }
+
+    public StallTracker getStalls() {
+        return stalls;
+    }
+
     public long getReplayStartUs() {
         return replayStartUs;
     }

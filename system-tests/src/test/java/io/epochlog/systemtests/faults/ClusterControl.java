@@ -1,0 +1,151 @@
+package io.epochlog.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.cli.Main;
+import io.epochlog.launcher.NodeSpec;
+import io.epochlog.launcher.Polling;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.CommandResult;
+import io.epochlog.systemtests.fixture.StockClients;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartitionInfo;
+
+/** Observes a cluster through its metrics, the admin API and the command line. Confined to the test's thread. */
+final class ClusterControl {
+    private final ClusterFixture fixture;
+
+    ClusterControl(ClusterFixture fixture) {
+        this.fixture = fixture;
+    }
+
+    static void waitUntil(String expectation, BooleanSupplier condition) {
+        assertThat(Polling.waitUntil(StockClients.TIMEOUT, condition))
+                .as("%s within %s", expectation, StockClients.TIMEOUT)
+                .isTrue();
+    }
+
+    /** Runs an epochlog command in this JVM. */
+    CommandResult runCommand(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addAll(List.of("--bootstrap-server", fixture.getBootstrapServers()));
+        StringWriter output = new StringWriter();
+        StringWriter errorOutput = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errorOutput))
+                .execute(command.toArray(String[]::new));
+        return new CommandResult(command, exitCode, output.toString(), errorOutput.toString());
+    }
+
+    /** P2: requires complete ISRs and identical replicas, and returns the number of compared records. */
+    long verifyReplicas() {
+        fixture.getCluster().waitUntilHealthy();
+        return runCommand("cluster", "verify", "--json")
+                .assertSuccess()
+                .parseJson()
+                .get("compared_record_count")
+                .asLong();
+    }
+
+    /** Returns the value of {@code epochlog_<name>}; a counter restarts at 0 with its process. */
+    long readMetric(int nodeId, String name) {
+        NodeSpec node = fixture.getCluster().getNode(nodeId);
+        URI uri = URI.create("http://" + node.host() + ":" + node.metricsPort() + "/metrics");
+        try (InputStream input = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("epochlog_" + name + " "))
+                    .map(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
+                    .findFirst()
+                    .orElseThrow(() -> new AssertionError(node + " has no metric " + name));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Requires all controllers to be running. */
+    long sumControllerMetric(String name) {
+        return fixture.getCluster().getControllers().stream()
+                .mapToLong(node -> readMetric(node.id(), name))
+                .sum();
+    }
+
+    /** Waits until all controllers have caught up and agree on the active one, and returns its ID. */
+    int waitForActiveController() {
+        List<NodeSpec> controllers = fixture.getCluster().getControllers();
+        Set<Long> leaderIds = new HashSet<>();
+        waitUntil("the controllers agree on a leader", () -> {
+            leaderIds.clear();
+            controllers.forEach(node -> leaderIds.add(readMetric(node.id(), "raft_leader_id")));
+            return leaderIds.size() == 1
+                    && !leaderIds.contains(-1L)
+                    && sumControllerMetric("raft_caught_up") == controllers.size();
+        });
+        return Math.toIntExact(leaderIds.iterator().next());
+    }
+
+    /** Returns the leader of each partition of {@code topic}, or -1. */
+    List<Integer> fetchLeaderIds(String topic) {
+        return fetchPartitions(topic).stream().map(ClusterControl::getLeaderId).toList();
+    }
+
+    /** Waits until every broker leads its share of {@code topic}, so that a fault of any broker affects leaders. */
+    void waitForPreferredLeaders(String topic) {
+        waitUntil(
+                "every partition has its preferred leader and a complete ISR",
+                () -> fetchPartitions(topic).stream()
+                        .allMatch(partition -> getLeaderId(partition)
+                                        == partition.replicas().getFirst().id()
+                                && partition.isr().size()
+                                        == partition.replicas().size()));
+    }
+
+    /** Starts a stopped broker and waits for its registration. */
+    void startBroker(int brokerId) {
+        fixture.getCluster().startNode(brokerId);
+        waitUntil("broker " + brokerId + " is live", () -> {
+            CommandResult result = runCommand("broker", "list", "--json");
+            return result.exitCode() == 0
+                    && result.parseJson()
+                            .valueStream()
+                            .anyMatch(row -> row.get("id").asInt() == brokerId
+                                    && row.get("live").asBoolean());
+        });
+    }
+
+    /** Stops all of {@code nodeIds} before the first one exits, so that none reacts to the failure of another. */
+    void killTogether(List<Integer> nodeIds) {
+        nodeIds.forEach(fixture.getCluster()::pauseNode);
+        nodeIds.forEach(fixture.getCluster()::killNode);
+    }
+
+    private List<TopicPartitionInfo> fetchPartitions(String topic) {
+        try (Admin admin = fixture.getCluster().createAdmin()) {
+            return admin.describeTopics(List.of(topic))
+                    .allTopicNames()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .get(topic)
+                    .partitions();
+        }
+    }
+
+    private static int getLeaderId(TopicPartitionInfo partition) {
+        return partition.leader() == null ? -1 : partition.leader().id();
+    }
+}

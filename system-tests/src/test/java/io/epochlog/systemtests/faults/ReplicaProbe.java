@@ -1,0 +1,60 @@
+package io.epochlog.systemtests.faults;
+
+import io.epochlog.kafka.operator.OperatorProtocol;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.launcher.NodeSpec;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.systemtests.fixture.WireClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.MessageUtil;
+
+/**
+ * Reads one broker's replica of a topic's partition 0 over an open connection. Unlike {@code partition describe}, it
+ * takes under a millisecond and never waits for another broker. Confined to the test's thread.
+ */
+final class ReplicaProbe implements AutoCloseable {
+    private final WireClient client;
+    private final PartitionId partitionId;
+
+    ReplicaProbe(NodeSpec broker, String topic) throws IOException {
+        client = new WireClient(broker.host(), Objects.requireNonNull(broker.kafkaPort()));
+        var response = (OperatorResponse.TopicState) sendRequest(new OperatorRequest.DescribeTopic(topic));
+        partitionId = new PartitionId(response.topic().id(), 0);
+    }
+
+    ReplicaState fetchState() {
+        var response =
+                (OperatorResponse.Replicas) sendRequest(new OperatorRequest.DescribeReplicas(List.of(partitionId)));
+        return response.replicas().getFirst();
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+    }
+
+    private OperatorResponse sendRequest(OperatorRequest request) {
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(OperatorProtocol.API_KEY)
+                .setRequestApiVersion(OperatorProtocol.VERSION);
+        ByteBuffer headerBytes = MessageUtil.toByteBufferAccessor(header, OperatorProtocol.REQUEST_HEADER_VERSION)
+                .buffer();
+        ByteBuffer body = OperatorProtocol.REQUEST_CODEC.encode(request);
+        try {
+            client.writeFrame(ByteBuffer.allocate(headerBytes.remaining() + body.remaining())
+                    .put(headerBytes)
+                    .put(body)
+                    .flip());
+            return OperatorProtocol.RESPONSE_CODEC.decode(client.readFrame().position(Integer.BYTES));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
