@@ -120,7 +120,7 @@ public final class ControllerNode {
             LogEntry entry = LogEntry.decodeEntry(bytes);
             long previousImageIndex = getImage().getIndex();
             appliedIndex = index;
-            entry.records().forEach(record -> state.replayRecord(index, record));
+            state.replayRecords(index, entry.records());
             List<MetadataRecord> changes = entry.listImageRecords();
             if (!changes.isEmpty()) {
                 deltaLog.appendDelta(previousImageIndex, index, changes);
@@ -140,7 +140,7 @@ public final class ControllerNode {
 
         @Override
         public void restoreSnapshot(long index, ByteBuffer snapshot) {
-            state = ControllerState.restoreFrom(LogEntry.decodeEntry(snapshot));
+            state = ControllerState.restoreFrom(snapshot);
             appliedIndex = index;
             deltaLog.clearDeltas();
             metadataService.answerWaitingFetches();

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ final class LeaderElections {
 
     /** Follows a change of the broker's state. The work is proportional to its replica count. */
     void reconcileBroker(WriteBatch batch, int brokerId) {
-        Set<PartitionId> partitionIds =
+        List<PartitionId> partitionIds =
                 batch.getState().getPartitionIndex().getLoad(brokerId).partitions();
         batch.countInputs(partitionIds.size());
         for (PartitionId partitionId : partitionIds) {

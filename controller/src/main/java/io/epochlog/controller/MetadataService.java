@@ -149,7 +149,7 @@ final class MetadataService {
                 RecordList chunk =
                         new RecordList(records.subList(start, Math.min(records.size(), start + chunkRecordCount)));
                 encodedChunks.add(ControllerMessage.CODEC.encode(new ControllerMessage.SnapshotChunk(
-                        imageIndex, chunkIndex, chunkCount, RecordList.CODEC.encode(chunk))));
+                        imageIndex, chunkIndex, chunkCount, chunk.encodeCompressed())));
                 if (encodedChunks.size() == chunkCount) {
                     records = List.of();
                 }

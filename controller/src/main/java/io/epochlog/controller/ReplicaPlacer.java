@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -50,8 +52,8 @@ final class ReplicaPlacer {
             nodesById.put(ring.get(index).brokerId, ring.get(index));
         }
         maxSpan = ring.size() <= peerLimit + 1 ? ring.size() : peerLimit / 2;
-        rackCount = nodes.stream().map(node -> node.rack).distinct().count();
-        hostCount = nodes.stream().map(node -> node.host).distinct().count();
+        rackCount = countDistinct(nodes, node -> node.rack);
+        hostCount = countDistinct(nodes, node -> node.host);
         leaderOrder = new ArrayList<>(ring.stream().filter(node -> node.live).toList());
         Collections.shuffle(leaderOrder, random);
         leaderOrder.sort(Comparator.comparingInt(node -> node.preferredCount));
@@ -62,7 +64,10 @@ final class ReplicaPlacer {
         checkCapacity(replicationFactor);
         List<Node> selected = new ArrayList<>(List.of(leaderOrder.get(nextLeaderIndex++ % leaderOrder.size())));
         while (selected.size() < replicationFactor) {
-            long failedCount = selected.stream().filter(node -> !node.live).count();
+            int failedCount = 0;
+            for (Node node : selected) {
+                failedCount += node.live ? 0 : 1;
+            }
             selected.add(selectFollower(selected, failedCount >= replicationFactor - 2));
         }
         return selected.stream().map(node -> node.brokerId).toList();
@@ -99,8 +104,8 @@ final class ReplicaPlacer {
 
     /** Searches outwards from the first replica, and beyond the span only for a missing rack, host or live broker. */
     private Node selectFollower(List<Node> selected, boolean mustBeLive) {
-        boolean rackUnused = selected.stream().map(node -> node.rack).distinct().count() < rackCount;
-        boolean hostUnused = selected.stream().map(node -> node.host).distinct().count() < hostCount;
+        boolean rackUnused = countDistinct(selected, node -> node.rack) < rackCount;
+        boolean hostUnused = countDistinct(selected, node -> node.host) < hostCount;
         Candidate best = null;
         for (int distance = 1; distance <= ring.size() / 2; distance++) {
             if (distance > maxSpan
@@ -113,7 +118,7 @@ final class ReplicaPlacer {
                 Node node = ring.get(Math.floorMod(selected.getFirst().ringIndex + direction * distance, ring.size()));
                 if (!selected.contains(node) && (node.live || !mustBeLive)) {
                     Candidate candidate = rateCandidate(node, selected);
-                    best = best == null || Candidate.ORDER.compare(candidate, best) < 0 ? candidate : best;
+                    best = best == null || candidate.isBetterThan(best) ? candidate : best;
                 }
             }
         }
@@ -134,6 +139,14 @@ final class ReplicaPlacer {
             span = Math.max(span, Math.min(distance, ring.size() - distance));
         }
         return new Candidate(node, rackConflicts, hostConflicts, span, random.nextInt());
+    }
+
+    private static int countDistinct(List<Node> nodes, Function<Node, String> key) {
+        Set<String> keys = new HashSet<>();
+        for (Node node : nodes) {
+            keys.add(key.apply(node));
+        }
+        return keys.size();
     }
 
     private static List<List<Node>> groupNodes(List<Node> nodes, Function<Node, String> key) {
@@ -159,13 +172,23 @@ final class ReplicaPlacer {
     }
 
     private record Candidate(Node node, int rackConflicts, int hostConflicts, int span, int tieBreaker) {
+        boolean isBetterThan(Candidate other) {
+            if (rackConflicts != other.rackConflicts) {
+                return rackConflicts < other.rackConflicts;
+            } else if (hostConflicts != other.hostConflicts) {
+                return hostConflicts < other.hostConflicts;
+            } else if (span != other.span) {
+                return span < other.span;
+            } else if (node.live != other.node.live) {
+                return node.live;
+            }
+            return getWeight() != other.getWeight() ? getWeight() < other.getWeight() : tieBreaker < other.tieBreaker;
+        }
+
         /** Replicas added by this request count twice, so that a new, empty broker does not get a whole topic. */
-        static final Comparator<Candidate> ORDER = Comparator.comparingInt(Candidate::rackConflicts)
-                .thenComparingInt(Candidate::hostConflicts)
-                .thenComparingInt(Candidate::span)
-                .thenComparing(candidate -> !candidate.node().live)
-                .thenComparingInt(candidate -> candidate.node().followerCount + candidate.node().addedCount)
-                .thenComparingInt(Candidate::tieBreaker);
+        private int getWeight() {
+            return node.followerCount + node.addedCount;
+        }
     }
 
     private static final class Node {

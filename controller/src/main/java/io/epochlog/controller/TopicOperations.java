@@ -172,15 +172,17 @@ final class TopicOperations {
 
     /** R3: a new partition's ISR is its live replicas. */
     private void createPartitions(WriteBatch batch, UUID topicId, int firstIndex, List<List<Integer>> assignments) {
+        List<ControllerRecord> records = new ArrayList<>();
         int index = firstIndex;
         for (List<Integer> replicas : assignments) {
             List<BrokerIncarnation> isr = LeaderElections.listLiveIncarnations(batch.getImage(), replicas);
             BrokerIncarnation leader = elections.selectLeader(batch, replicas, isr);
-            batch.putPartition(
+            records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
                     new PartitionId(topicId, index++),
                     new PartitionState(
-                            replicas, List.of(), leader, batch.getState().getFirstEpoch(), 0, isr, null, -1, -1));
+                            replicas, List.of(), leader, batch.getState().getFirstEpoch(), 0, isr, null, -1, -1))));
         }
+        batch.addRecords(records);
     }
 
     private static int getReplicationFactor(Topic topic) {

@@ -57,8 +57,12 @@ final class WriteBatch {
     }
 
     void addRecord(ControllerRecord record) {
-        state.replayRecord(getImage().getIndex(), record);
-        records.add(record);
+        addRecords(List.of(record));
+    }
+
+    void addRecords(List<ControllerRecord> newRecords) {
+        state.replayRecords(getImage().getIndex(), newRecords);
+        records.addAll(newRecords);
     }
 
     void changeImage(MetadataRecord record) {

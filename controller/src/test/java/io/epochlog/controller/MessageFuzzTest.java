@@ -45,6 +45,9 @@ class MessageFuzzTest {
                 RecordList.CODEC.encode(new RecordList(cluster.getImage().toRecords()));
         checkParser(List.of(records), RecordList.CODEC::decode);
         checkParser(
+                List.of(new RecordList(cluster.getImage().toRecords()).encodeCompressed()),
+                RecordList::decodeCompressed);
+        checkParser(
                 listBrokerMessages().stream().map(BrokerMessage.CODEC::encode).toList(), BrokerMessage.CODEC::decode);
         List<ControllerMessage> controllerMessages = List.of(
                 new ControllerMessage.Deltas(List.of(new ControllerMessage.Delta(1, 2, records))),

@@ -2,13 +2,17 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.testkit.InMemoryMetrics;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 
 /** The cost of a broker failure at 444 partitions per broker. {@code -Dcontroller.brokers} sets the cluster's size. */
@@ -43,12 +47,31 @@ class ScaleTest {
         ByteBuffer snapshot =
                 measureStep("encode snapshot", () -> state.createSnapshot().encodeEntry());
         System.out.println("snapshot: " + snapshot.remaining() + " bytes");
-        ControllerState restored =
-                measureStep("restore snapshot", () -> ControllerState.restoreFrom(LogEntry.decodeEntry(snapshot)));
+        ControllerState restored = measureStep("restore snapshot", () -> ControllerState.restoreFrom(snapshot));
         assertThat(restored.createSnapshot().encodeEntry().equals(snapshot)).isTrue();
         assertThat(restored.getPartitionIndex().equals(state.getPartitionIndex()))
                 .isTrue();
-        measureStep("list the image's records", () -> state.getImage().toRecords());
+
+        List<MetadataRecord> records = state.getImage().toRecords();
+        List<ByteBuffer> chunks = measureStep(
+                "encode the brokers' snapshot",
+                () -> records.stream()
+                        .gather(Gatherers.windowFixed(
+                                ControllerSettings.DEFAULTS.distribution().snapshotChunkRecords()))
+                        .map(chunk -> new RecordList(chunk).encodeCompressed())
+                        .toList());
+        int chunkBytes = chunks.stream().mapToInt(ByteBuffer::remaining).sum();
+        System.out.println("the brokers' snapshot: " + chunkBytes + " bytes");
+        assertThat(chunkBytes).isLessThan(snapshot.remaining() / 2);
+        MetadataImage image = measureStep("apply the brokers' snapshot", () -> {
+            MetadataImage partialImage = MetadataImage.EMPTY;
+            for (ByteBuffer chunk : chunks) {
+                partialImage = partialImage.applyRecords(
+                        1, RecordList.decodeCompressed(chunk).records());
+            }
+            return partialImage;
+        });
+        assertThat(image.toRecords().equals(records)).isTrue();
     }
 
     private static <T> T measureStep(String name, Supplier<T> step) {

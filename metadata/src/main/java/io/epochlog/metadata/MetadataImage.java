@@ -8,10 +8,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
-import org.pcollections.PVector;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
-import org.pcollections.TreePVector;
 
 /**
  * The cluster's committed metadata at one index of the metadata log. Immutable and thread-safe. Images share structure,
@@ -106,7 +104,7 @@ public final class MetadataImage {
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
                 case MetadataRecord.PutTopic(UUID topicId, String name, TopicConfig config) -> {
                     Topic existing = newTopics.get(topicId);
-                    List<PartitionState> partitions = existing == null ? TreePVector.empty() : existing.partitions();
+                    List<PartitionState> partitions = existing == null ? PartitionList.EMPTY : existing.partitions();
                     newTopics = newTopics.plus(topicId, new Topic(topicId, name, config, partitions));
                     newTopicIds = newTopicIds.plus(name, topicId);
                 }
@@ -127,7 +125,7 @@ public final class MetadataImage {
         return new MetadataImage(newIndex, newClusterId, newBrokers, newTopics, newTopicIds, newDeletedIds);
     }
 
-    /** Returns records that rebuild this image from {@link #EMPTY}. */
+    /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
     public List<MetadataRecord> toRecords() {
         List<MetadataRecord> records = new ArrayList<>();
         if (clusterId != null) {
@@ -135,20 +133,11 @@ public final class MetadataImage {
         }
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         deletedTopicIds.forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
-        for (Topic topic : topics.values()) {
-            records.add(new MetadataRecord.PutTopic(topic.id(), topic.name(), topic.config()));
-            int partitionIndex = 0;
-            for (PartitionState state : topic.partitions()) {
-                records.add(new MetadataRecord.PutPartition(new PartitionId(topic.id(), partitionIndex++), state));
-            }
-        }
-        return records;
+        return new ImageRecordList(records, List.copyOf(topics.values()));
     }
 
     private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {
-        PVector<PartitionState> partitions = TreePVector.from(topic.partitions());
-        partitions =
-                partitionIndex == partitions.size() ? partitions.plus(state) : partitions.with(partitionIndex, state);
+        PartitionList partitions = ((PartitionList) topic.partitions()).withState(partitionIndex, state);
         return new Topic(topic.id(), topic.name(), topic.config(), partitions);
     }
 }

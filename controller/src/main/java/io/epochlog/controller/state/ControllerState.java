@@ -5,6 +5,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PersistentByteArrays;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.runtime.Invariants;
@@ -18,7 +19,7 @@ import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
 /**
- * The controllers' replicated state. Only {@link #replayRecord} changes it. An instance is confined to one thread, but
+ * The controllers' replicated state. Only {@link #replayRecords} changes it. An instance is confined to one thread, but
  * all fields are persistent structures, so {@link #createCopy} takes constant time.
  *
  * <p>The image's index is that of the last log entry that changed the image. Entries that hold only WAL positions
@@ -27,18 +28,24 @@ import org.pcollections.TreePMap;
 public final class ControllerState {
     private static final WalPosition NO_WAL_POSITION = new WalPosition(0, 0);
 
+    private static final int RESTORE_BATCH_RECORDS = 16_384;
+
     private MetadataImage image = MetadataImage.EMPTY;
     private PartitionIndex partitionIndex = PartitionIndex.EMPTY;
     private PSortedMap<Integer, BrokerEvidence> evidence = TreePMap.empty();
     private PSortedMap<Integer, WalPosition> walPositions = TreePMap.empty();
-    private PSortedMap<PartitionId, EpochLineage> lineages = TreePMap.empty();
+    /** By topic ID and partition index. */
+    private PSortedMap<UUID, PersistentByteArrays> lineages = TreePMap.empty();
+
     private PSortedMap<PartitionId, List<Integer>> originalReplicas = TreePMap.empty();
     private long nextProducerId;
     private int firstEpoch;
 
-    public static ControllerState restoreFrom(LogEntry snapshot) {
+    /** Restores an encoded {@link #createSnapshot snapshot}. */
+    public static ControllerState restoreFrom(ByteBuffer snapshot) {
         ControllerState state = new ControllerState();
-        snapshot.records().forEach(record -> state.replayRecord(snapshot.label(), record));
+        LogEntry.decodeInParts(
+                snapshot, RESTORE_BATCH_RECORDS, part -> state.replayRecords(part.label(), part.records()));
         return state;
     }
 
@@ -60,8 +67,16 @@ public final class ControllerState {
         image.toRecords().forEach(record -> records.add(new ControllerRecord.ChangeImage(record)));
         evidence.forEach((brokerId, value) -> records.add(new ControllerRecord.PutEvidence(brokerId, value)));
         walPositions.forEach((brokerId, value) -> records.add(new ControllerRecord.PutWalPosition(brokerId, value)));
-        lineages.forEach(
-                (partitionId, value) -> records.add(new ControllerRecord.PutLineage(partitionId, value.getBytes())));
+        lineages.forEach((topicId, topicLineages) -> {
+            for (int index = 0; index < topicLineages.getLength(); index++) {
+                byte[] bytes = topicLineages.getElement(index);
+                if (bytes.length > 0) {
+                    records.add(new ControllerRecord.PutLineage(
+                            new PartitionId(topicId, index),
+                            ByteBuffer.wrap(bytes).asReadOnlyBuffer()));
+                }
+            }
+        });
         originalReplicas.forEach(
                 (partitionId, value) -> records.add(new ControllerRecord.PutOriginalReplicas(partitionId, value)));
         records.add(new ControllerRecord.SetNextProducerId(nextProducerId));
@@ -97,7 +112,9 @@ public final class ControllerState {
     }
 
     public EpochLineage getLineage(PartitionId partitionId) {
-        return lineages.getOrDefault(partitionId, EpochLineage.EMPTY);
+        return partitionId.index() < 0
+                ? EpochLineage.EMPTY
+                : new EpochLineage(getTopicLineages(partitionId).getElement(partitionId.index()));
     }
 
     /** Returns an empty list unless a reassignment is in progress. */
@@ -113,11 +130,19 @@ public final class ControllerState {
         return firstEpoch;
     }
 
-    /** Applies a record of the log entry at {@code index}. */
-    public void replayRecord(long index, ControllerRecord record) {
+    /** Applies records of the log entry at {@code index}. Many records in one call cost less than one in each. */
+    public void replayRecords(long index, List<? extends ControllerRecord> records) {
+        PartitionIndex.Update indexUpdate = new PartitionIndex.Update(partitionIndex);
+        for (ControllerRecord record : records) {
+            replayRecord(index, record, indexUpdate);
+        }
+        partitionIndex = indexUpdate.createIndex();
+    }
+
+    private void replayRecord(long index, ControllerRecord record, PartitionIndex.Update indexUpdate) {
         switch (record) {
             case ControllerRecord.ChangeImage(MetadataRecord change) -> {
-                updateDerivedState(change);
+                updateDerivedState(change, indexUpdate);
                 image = image.applyRecords(index, List.of(change));
             }
             case ControllerRecord.PutEvidence(int brokerId, BrokerEvidence value) ->
@@ -131,26 +156,35 @@ public final class ControllerState {
                         ? originalReplicas.minus(partitionId)
                         : originalReplicas.plus(partitionId, replicas);
             case ControllerRecord.PutLineage(PartitionId partitionId, ByteBuffer entries) ->
-                lineages = lineages.plus(partitionId, EpochLineage.copyFrom(entries));
+                putLineage(partitionId, EpochLineage.copyFrom(entries));
         }
     }
 
-    private void updateDerivedState(MetadataRecord change) {
+    private PersistentByteArrays getTopicLineages(PartitionId partitionId) {
+        return lineages.getOrDefault(partitionId.topicId(), PersistentByteArrays.EMPTY);
+    }
+
+    private void putLineage(PartitionId partitionId, EpochLineage lineage) {
+        lineages = lineages.plus(
+                partitionId.topicId(),
+                getTopicLineages(partitionId).withElement(partitionId.index(), lineage.getBytes()));
+    }
+
+    private void updateDerivedState(MetadataRecord change, PartitionIndex.Update indexUpdate) {
         if (change instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState after)) {
             PartitionState before = image.findPartition(partitionId);
             checkTransition(partitionId, before, after);
-            partitionIndex = partitionIndex.applyChange(partitionId, before, after);
+            indexUpdate.addChange(partitionId, before, after);
             if (after.lastStart() != null
                     && (before == null || !after.lastStart().equals(before.lastStart()))) {
-                lineages = lineages.plus(partitionId, getLineage(partitionId).addEntry(after.lastStart()));
+                putLineage(partitionId, getLineage(partitionId).addEntry(after.lastStart()));
             }
         } else if (change instanceof MetadataRecord.RemoveTopic(UUID topicId)) {
+            lineages = lineages.minus(topicId);
             Topic topic = image.findTopic(topicId);
             for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
                 PartitionId partitionId = new PartitionId(topicId, index);
-                partitionIndex = partitionIndex.applyChange(
-                        partitionId, topic.partitions().get(index), null);
-                lineages = lineages.minus(partitionId);
+                indexUpdate.addChange(partitionId, topic.partitions().get(index), null);
                 originalReplicas = originalReplicas.minus(partitionId);
             }
         }
@@ -169,6 +203,10 @@ public final class ControllerState {
             valid &= after.version() > before.version() && after.epoch() >= before.epoch() + (sameAssignment ? 0 : 1);
         }
         Invariants.checkState(
-                valid, "illegal change of partition=%s from %s to %s", partitionId, String.valueOf(before), after);
+                valid,
+                "illegal change of partition=%s from %s to %s",
+                partitionId,
+                Objects.requireNonNullElse(before, "null"),
+                after);
     }
 }

@@ -13,7 +13,7 @@ public final class EpochLineage {
 
     private final byte[] bytes;
 
-    private EpochLineage(byte[] bytes) {
+    EpochLineage(byte[] bytes) {
         this.bytes = bytes;
     }
 
@@ -23,8 +23,9 @@ public final class EpochLineage {
         return new EpochLineage(bytes);
     }
 
-    ByteBuffer getBytes() {
-        return ByteBuffer.wrap(bytes).asReadOnlyBuffer();
+    /** The caller must not modify the result. */
+    byte[] getBytes() {
+        return bytes;
     }
 
     /** Returns this lineage plus {@code entry}, whose epoch is above all others. */

@@ -2,7 +2,13 @@ package io.epochlog.controller.state;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
@@ -18,40 +24,10 @@ import org.pcollections.TreePSet;
 public record PartitionIndex(
         PSortedMap<Integer, BrokerLoad> loads, PSortedSet<PartitionId> leaderless, PSortedSet<PartitionId> unbalanced) {
     static final PartitionIndex EMPTY = new PartitionIndex(TreePMap.empty(), TreePSet.empty(), TreePSet.empty());
-    private static final BrokerLoad NO_LOAD = new BrokerLoad(TreePSet.empty(), 0);
+    private static final BrokerLoad NO_LOAD = new BrokerLoad(List.of(), 0);
 
     public BrokerLoad getLoad(int brokerId) {
         return loads.getOrDefault(brokerId, NO_LOAD);
-    }
-
-    /** Returns the index after a partition was created ({@code before} is null), changed or deleted. */
-    PartitionIndex applyChange(
-            PartitionId partitionId, @Nullable PartitionState before, @Nullable PartitionState after) {
-        PSortedMap<Integer, BrokerLoad> newLoads = loads;
-        List<Integer> oldReplicas = before == null ? List.of() : before.replicas();
-        List<Integer> newReplicas = after == null ? List.of() : after.replicas();
-        if (!oldReplicas.equals(newReplicas)) {
-            for (int brokerId : oldReplicas) {
-                BrokerLoad load = newLoads.getOrDefault(brokerId, NO_LOAD);
-                newLoads = newLoads.plus(
-                        brokerId,
-                        new BrokerLoad(
-                                load.partitions().minus(partitionId),
-                                load.preferredCount() - (brokerId == oldReplicas.getFirst() ? 1 : 0)));
-            }
-            for (int brokerId : newReplicas) {
-                BrokerLoad load = newLoads.getOrDefault(brokerId, NO_LOAD);
-                newLoads = newLoads.plus(
-                        brokerId,
-                        new BrokerLoad(
-                                load.partitions().plus(partitionId),
-                                load.preferredCount() + (brokerId == newReplicas.getFirst() ? 1 : 0)));
-            }
-        }
-        return new PartitionIndex(
-                newLoads,
-                after != null && after.leader() == null ? leaderless.plus(partitionId) : leaderless.minus(partitionId),
-                after != null && isUnbalanced(after) ? unbalanced.plus(partitionId) : unbalanced.minus(partitionId));
     }
 
     private static boolean isUnbalanced(PartitionState state) {
@@ -62,6 +38,78 @@ public record PartitionIndex(
                 && state.findIsrMember(preferredId) != null;
     }
 
-    /** A broker's assigned replicas, and how many of them are the preferred leader. */
-    public record BrokerLoad(PSortedSet<PartitionId> partitions, int preferredCount) {}
+    /** A broker's assigned replicas in ascending order, and how many of them are the preferred leader. */
+    public record BrokerLoad(List<PartitionId> partitions, int preferredCount) {}
+
+    /** Collects the changes of many records, so that each broker's list is copied once for all of them. */
+    static final class Update {
+        private final PartitionIndex source;
+        private final Map<Integer, LoadChange> changesByBroker = new HashMap<>();
+        private PSortedSet<PartitionId> leaderless;
+        private PSortedSet<PartitionId> unbalanced;
+
+        Update(PartitionIndex source) {
+            this.source = source;
+            leaderless = source.leaderless;
+            unbalanced = source.unbalanced;
+        }
+
+        /** A partition was created ({@code before} is null), changed, or deleted ({@code after} is null). */
+        void addChange(PartitionId partitionId, @Nullable PartitionState before, @Nullable PartitionState after) {
+            List<Integer> oldReplicas = before == null ? List.of() : before.replicas();
+            List<Integer> newReplicas = after == null ? List.of() : after.replicas();
+            if (!oldReplicas.equals(newReplicas)) {
+                setAssigned(partitionId, oldReplicas, false);
+                setAssigned(partitionId, newReplicas, true);
+            }
+            leaderless = after != null && after.leader() == null
+                    ? leaderless.plus(partitionId)
+                    : leaderless.minus(partitionId);
+            unbalanced =
+                    after != null && isUnbalanced(after) ? unbalanced.plus(partitionId) : unbalanced.minus(partitionId);
+        }
+
+        PartitionIndex createIndex() {
+            PSortedMap<Integer, BrokerLoad> loads = source.loads;
+            for (Map.Entry<Integer, LoadChange> entry : changesByBroker.entrySet()) {
+                loads = loads.plus(entry.getKey(), entry.getValue().applyTo(source.getLoad(entry.getKey())));
+            }
+            return new PartitionIndex(loads, leaderless, unbalanced);
+        }
+
+        private void setAssigned(PartitionId partitionId, List<Integer> replicas, boolean assigned) {
+            for (int index = 0; index < replicas.size(); index++) {
+                LoadChange change = changesByBroker.computeIfAbsent(replicas.get(index), _ -> new LoadChange());
+                change.assignedByPartition.put(partitionId, assigned);
+                if (index == 0) {
+                    change.preferredCountDelta += assigned ? 1 : -1;
+                }
+            }
+        }
+    }
+
+    private static final class LoadChange {
+        private final SortedMap<PartitionId, Boolean> assignedByPartition = new TreeMap<>();
+        private int preferredCountDelta;
+
+        BrokerLoad applyTo(BrokerLoad load) {
+            List<PartitionId> oldIds = load.partitions();
+            List<PartitionId> newIds = new ArrayList<>(oldIds.size() + assignedByPartition.size());
+            int nextIndex = 0;
+            for (Map.Entry<PartitionId, Boolean> entry : assignedByPartition.entrySet()) {
+                int searchResult =
+                        nextIndex == oldIds.size() ? -nextIndex - 1 : Collections.binarySearch(oldIds, entry.getKey());
+                int index = searchResult >= 0 ? searchResult : -searchResult - 1;
+                if (index > nextIndex) {
+                    newIds.addAll(oldIds.subList(nextIndex, index));
+                }
+                nextIndex = searchResult >= 0 ? index + 1 : index;
+                if (entry.getValue()) {
+                    newIds.add(entry.getKey());
+                }
+            }
+            newIds.addAll(oldIds.subList(nextIndex, oldIds.size()));
+            return new BrokerLoad(Collections.unmodifiableList(newIds), load.preferredCount() + preferredCountDelta);
+        }
+    }
 }

@@ -1,0 +1,51 @@
+package io.epochlog.metadata;
+
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+
+/**
+ * The records of a whole image: {@code leadingRecords}, then each topic followed by its partitions. A partition's record
+ * is created on access, so that a snapshot never exists as objects all at once. Immutable and thread-safe.
+ */
+final class ImageRecordList extends AbstractList<MetadataRecord> implements RandomAccess {
+    private final List<MetadataRecord> leadingRecords;
+    private final List<Topic> topics;
+    /** The index of each topic's PutTopic record, followed by the size of this list. */
+    private final int[] startIndexes;
+
+    ImageRecordList(List<MetadataRecord> leadingRecords, List<Topic> topics) {
+        this.leadingRecords = leadingRecords;
+        this.topics = topics;
+        startIndexes = new int[topics.size() + 1];
+        startIndexes[0] = leadingRecords.size();
+        for (int index = 0; index < topics.size(); index++) {
+            startIndexes[index + 1] =
+                    startIndexes[index] + 1 + topics.get(index).partitions().size();
+        }
+    }
+
+    @Override
+    public int size() {
+        return startIndexes[topics.size()];
+    }
+
+    @Override
+    public MetadataRecord get(int index) {
+        if (Objects.checkIndex(index, size()) < leadingRecords.size()) {
+            return leadingRecords.get(index);
+        }
+        int searchResult = Arrays.binarySearch(startIndexes, index);
+        if (searchResult >= 0) {
+            Topic topic = topics.get(searchResult);
+            return new MetadataRecord.PutTopic(topic.id(), topic.name(), topic.config());
+        }
+        int topicIndex = -searchResult - 2;
+        Topic topic = topics.get(topicIndex);
+        int partitionIndex = index - startIndexes[topicIndex] - 1;
+        return new MetadataRecord.PutPartition(
+                new PartitionId(topic.id(), partitionIndex), topic.partitions().get(partitionIndex));
+    }
+}

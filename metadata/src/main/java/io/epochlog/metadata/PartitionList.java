@@ -1,0 +1,103 @@
+package io.epochlog.metadata;
+
+import io.epochlog.runtime.codec.WireReader;
+import io.epochlog.runtime.codec.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+
+/**
+ * The partitions of one topic, held as varints because every broker holds every partition of the cluster: about 50 bytes
+ * each, where the objects take over 300. Each access decodes, so the data path does not read it. Immutable and
+ * thread-safe. The encoding never leaves the process.
+ */
+final class PartitionList extends AbstractList<PartitionState> implements RandomAccess {
+    static final PartitionList EMPTY = new PartitionList(PersistentByteArrays.EMPTY);
+
+    private final PersistentByteArrays encodedStates;
+
+    private PartitionList(PersistentByteArrays encodedStates) {
+        this.encodedStates = encodedStates;
+    }
+
+    @Override
+    public int size() {
+        return encodedStates.getLength();
+    }
+
+    @Override
+    public PartitionState get(int index) {
+        WireReader reader =
+                new WireReader(ByteBuffer.wrap(encodedStates.getElement(Objects.checkIndex(index, size()))));
+        return new PartitionState(
+                readBrokerIds(reader),
+                readBrokerIds(reader),
+                reader.readBoolean() ? readMember(reader) : null,
+                reader.readInt(),
+                reader.readInt(),
+                readMembers(reader),
+                reader.readBoolean() ? new LineageEntry(reader.readInt(), reader.readLong(), reader.readInt()) : null,
+                reader.readInt(),
+                reader.readInt());
+    }
+
+    /** Replaces a partition, or appends one if {@code index} equals the size. */
+    PartitionList withState(int index, PartitionState state) {
+        Objects.checkIndex(index, size() + 1);
+        WireWriter writer = new WireWriter(64);
+        writeBrokerIds(writer, state.replicas());
+        writeBrokerIds(writer, state.targetReplicas());
+        writer.writeBoolean(state.leader() != null);
+        if (state.leader() != null) {
+            writeMember(writer, state.leader());
+        }
+        writer.writeLong(state.epoch())
+                .writeLong(state.version())
+                .writeLong(state.isr().size());
+        for (BrokerIncarnation member : state.isr()) {
+            writeMember(writer, member);
+        }
+        LineageEntry start = state.lastStart();
+        writer.writeBoolean(start != null);
+        if (start != null) {
+            writer.writeLong(start.epoch()).writeLong(start.startOffset()).writeLong(start.parentEpoch());
+        }
+        writer.writeLong(state.lastForcedEpoch()).writeLong(state.lastRecoveryEpoch());
+        byte[] bytes = new byte[writer.getSize()];
+        writer.toBuffer().get(bytes);
+        return new PartitionList(encodedStates.withElement(index, bytes));
+    }
+
+    private static void writeBrokerIds(WireWriter writer, List<Integer> brokerIds) {
+        writer.writeLong(brokerIds.size());
+        for (int brokerId : brokerIds) {
+            writer.writeLong(brokerId);
+        }
+    }
+
+    private static List<Integer> readBrokerIds(WireReader reader) {
+        Integer[] brokerIds = new Integer[reader.readCount()];
+        for (int index = 0; index < brokerIds.length; index++) {
+            brokerIds[index] = reader.readInt();
+        }
+        return List.of(brokerIds);
+    }
+
+    private static void writeMember(WireWriter writer, BrokerIncarnation member) {
+        writer.writeLong(member.brokerId()).writeLong(member.incarnation());
+    }
+
+    private static BrokerIncarnation readMember(WireReader reader) {
+        return new BrokerIncarnation(reader.readInt(), reader.readLong());
+    }
+
+    private static List<BrokerIncarnation> readMembers(WireReader reader) {
+        BrokerIncarnation[] members = new BrokerIncarnation[reader.readCount()];
+        for (int index = 0; index < members.length; index++) {
+            members[index] = readMember(reader);
+        }
+        return List.of(members);
+    }
+}
