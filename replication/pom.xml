@@ -9,6 +9,10 @@
   <artifactId>epochlog-replication</artifactId>
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-storage</artifactId>
       <version>${project.version}</version>

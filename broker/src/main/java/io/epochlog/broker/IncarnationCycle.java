@@ -31,10 +31,7 @@ final class IncarnationCycle implements StorageListener {
         this.replicas = replicas;
     }
 
-    @Override
-    public void handleDurablePosition(PartitionLog log) {
-        replicas.handleDurablePosition(log);
-    }
+    
 
     @Override
     public void handleDamage() {

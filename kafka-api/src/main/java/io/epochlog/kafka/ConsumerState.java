@@ -5,17 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** What one connection's Fetch requests need to know of its earlier requests. Confined to the state thread. */
 final class ConsumerState {
-    private long earliestResponseMs;
+    private long responseMs;
+    private long pacingIntervalMs;
     private long positionLookupMs = Long.MIN_VALUE;
     private @Nullable PartitionId resumePartition;
 
-    /** Returns the time before which a Fetch response is delayed to gather more records. */
-    long getEarliestResponseMs() {
-        return earliestResponseMs;
+    /** Returns when the last Fetch response was sent. */
+    long getResponseMs() {
+        return responseMs;
     }
 
-    void setEarliestResponseMs(long timeMs) {
-        earliestResponseMs = timeMs;
+    /** Returns how long after its arrival a record may wait for others to share the next response. */
+    long getPacingIntervalMs() {
+        return pacingIntervalMs;
+    }
+
+    void recordResponse(long timeMs, long nextPacingIntervalMs) {
+        responseMs = timeMs;
+        pacingIntervalMs = nextPacingIntervalMs;
     }
 
     /** Returns when a ListOffsets or OffsetForLeaderEpoch request last ended. */

@@ -20,6 +20,10 @@ final class DeadlineQueue {
         this.loop = loop;
     }
 
+    long getNowMs() {
+        return loop.getMonotonicMs();
+    }
+
     /** Returns the bucket that holds the task. Removing the task from it cancels the task. */
     Set<Runnable> scheduleTask(long deadlineMs, Runnable task) {
         Set<Runnable> bucket = tasksByDeadline.get(deadlineMs);

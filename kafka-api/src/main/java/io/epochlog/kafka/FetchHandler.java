@@ -45,7 +45,7 @@ final class FetchHandler {
         byteCounter = metrics.createCounter("kafka_fetch_bytes_total", "Record bytes sent to consumers");
         metrics.registerGauge(
                 "kafka_fetch_pacing_milliseconds",
-                "The interval between responses to a caught-up consumer",
+                "How long a record may wait for others to share a Fetch response",
                 pacer::getIntervalMs);
     }
 
@@ -98,7 +98,7 @@ final class FetchHandler {
             long maxWaitMs =
                     consumer.getPositionLookupMs() > nowMs - LOOKUP_WINDOW_MS ? WAIT_AFTER_LOOKUP_MS : MAX_WAIT_MS;
             new LongPoll(deadlines, exchange, partitions, request.minBytes(), readTask)
-                    .startWaiting(nowMs, consumer.getEarliestResponseMs(), Math.min(request.maxWaitMs(), maxWaitMs));
+                    .startWaiting(nowMs, Math.min(request.maxWaitMs(), maxWaitMs));
         });
         for (PartitionFetch partition : partitions) {
             partition.checkPosition(barrier);
@@ -131,7 +131,7 @@ final class FetchHandler {
         long nowMs = context.getLoop().getMonotonicMs();
         pacer.recordResponse(nowMs, partitions.size());
         boolean paced = caughtUp && sizeBytes > 0 && sizeBytes < UNPACED_RESPONSE_BYTES;
-        exchange.getSession().getConsumerState().setEarliestResponseMs(paced ? nowMs + pacer.getIntervalMs() : 0);
+        exchange.getSession().getConsumerState().recordResponse(nowMs, paced ? pacer.getIntervalMs() : 0);
         responseCounter.increment();
         byteCounter.add(sizeBytes);
         exchange.sendResponse(response);

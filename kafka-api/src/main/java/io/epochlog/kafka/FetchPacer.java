@@ -1,7 +1,7 @@
 package io.epochlog.kafka;
 
 /**
- * Chooses the interval between two responses to a caught-up consumer. Socket calls dominate a broker's CPU time, so the
+ * Chooses how long a record may wait for others to share a Fetch response. Socket calls dominate a broker's CPU time, so the
  * interval follows the rate of Fetch responses: zero up to a quarter of {@code fullPacingFetchRate}, then linear up to
  * {@code maxFetchPacingMs}. Confined to the state thread.
  */

@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * @param maxBrokerRequestBytes bytes of Produce requests in progress, over all connections, at which producers are paused
  * @param maxFetchBytes caps the {@code maxBytes} of a Fetch request
  * @param maxColdReadBytes bytes that disk reads for consumers may hold at once
- * @param maxFetchPacingMs the longest interval between two answers to a caught-up consumer; 0 disables pacing
+ * @param maxFetchPacingMs the longest time from a record's arrival to its response to a caught-up consumer; 0 disables pacing
  * @param fullPacingFetchRate Fetch responses per second at which the interval reaches {@code maxFetchPacingMs}
  * @param controllerTimeoutMs how long a request without a timeout of its own waits for the controller
  * @param brokerConfig what DescribeConfigs shows for this broker; it must hold no secret
@@ -34,7 +34,7 @@ public record KafkaApiSettings(
     private static final int MIB = 1 << 20;
 
     public static final KafkaApiSettings DEFAULTS = new KafkaApiSettings(
-            16 * MIB, 64 * MIB, 64, 16 * MIB, 64 * MIB, 8 * MIB, 32 * MIB, 30, 24_000, 5_000, Map.of());
+            16 * MIB, 64 * MIB, 64, 16 * MIB, 64 * MIB, 8 * MIB, 32 * MIB, 36, 18_000, 5_000, Map.of());
 
     public KafkaApiSettings {
         brokerConfig = Collections.unmodifiableSortedMap(new TreeMap<>(brokerConfig));

@@ -9,19 +9,19 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The wait of a Fetch request: first for its pacing interval, then for {@code minBytes}, both within its maximum wait. It
- * listens to partitions only in the second phase, which a busy consumer seldom reaches. Confined to the state thread.
+ * The wait of a Fetch request, within its maximum wait: first for {@code minBytes}, and then, if the consumer is paced,
+ * for further records until the first has spent the pacing interval on this broker. Confined to the state thread.
  */
 final class LongPoll implements Runnable {
     /** Deadlines are rounded to these steps, so that many requests share a wake-up. */
-    private static final long PACING_STEP_MS = 2;
+    private static final long PACING_STEP_MS = 4;
 
     private static final long EXPIRY_STEP_MS = 16;
     private static final long MIN_ROUNDED_WAIT_MS = 100;
 
     private enum Phase {
-        PACING,
         LISTENING,
+        PACING,
         ENDING
     }
 
@@ -31,7 +31,8 @@ final class LongPoll implements Runnable {
     private final int minBytes;
     private final Runnable onEnd;
     private final List<PartitionListener> listeners = new ArrayList<>();
-    private Phase phase = Phase.PACING;
+    private Phase phase = Phase.LISTENING;
+    private long pacingIntervalMs;
     private @Nullable Set<Runnable> deadlineBucket;
     private long expiryMs;
     private long readableBytes;
@@ -45,7 +46,7 @@ final class LongPoll implements Runnable {
         this.onEnd = onEnd;
     }
 
-    void startWaiting(long nowMs, long earliestResponseMs, long maxWaitMs) {
+    void startWaiting(long nowMs, long maxWaitMs) {
         Session session = exchange.getSession();
         if (maxWaitMs <= 0
                 || minBytes <= 0
@@ -57,40 +58,43 @@ final class LongPoll implements Runnable {
         }
         expiryMs = maxWaitMs < MIN_ROUNDED_WAIT_MS ? nowMs + maxWaitMs : roundDown(nowMs + maxWaitMs, EXPIRY_STEP_MS);
         exchange.setWakeUpTask(this::endSoon);
-        long pacingEndMs = Math.min(roundDown(earliestResponseMs, PACING_STEP_MS), expiryMs);
-        if (pacingEndMs > nowMs) {
-            deadlineBucket = deadlines.scheduleTask(pacingEndMs, this);
-        } else {
-            endOrListen();
-        }
-    }
-
-    /** Handles the deadline of the current phase. */
-    @Override
-    public void run() {
-        if (phase == Phase.PACING) {
-            endOrListen();
-        } else {
-            endNow();
-        }
-    }
-
-    private void endOrListen() {
+        ConsumerState consumer = session.getConsumerState();
+        pacingIntervalMs = consumer.getPacingIntervalMs();
         for (PartitionFetch partition : partitions) {
-            readableBytes += partition.estimateReadableBytes();
-            if (readableBytes >= minBytes || partition.findServingLeader() == null) {
-                endNow();
+            readableBytes += partition.estimateReadableBytes(minBytes);
+            if (readableBytes >= minBytes) {
+                // These records were committed after the previous response, possibly right after it.
+                long endMs = computePacingEndMs(
+                        consumer.getResponseMs(), Objects.requireNonNull(partition.findServingLeader()));
+                if (endMs > nowMs) {
+                    scheduleEnd(Phase.PACING, endMs);
+                } else {
+                    run();
+                }
                 return;
             }
         }
-        phase = Phase.LISTENING;
         for (PartitionFetch partition : partitions) {
             PartitionListener listener =
                     new PartitionListener(partition, Objects.requireNonNull(partition.findServingLeader()));
             listener.leader.addListener(listener);
             listeners.add(listener);
         }
-        deadlineBucket = deadlines.scheduleTask(expiryMs, this);
+        scheduleEnd(Phase.LISTENING, expiryMs);
+    }
+
+    /** Ends the wait. */
+    @Override
+    public void run() {
+        phase = Phase.ENDING;
+        for (PartitionListener listener : listeners) {
+            listener.leader.removeListener(listener);
+        }
+        onEnd.run();
+    }
+
+    private long computePacingEndMs(long commitMs, PartitionLeader leader) {
+        return Math.min(roundDown(commitMs - leader.getCommitLatencyMs() + pacingIntervalMs, PACING_STEP_MS), expiryMs);
     }
 
     private boolean hasFinalResult() {
@@ -105,18 +109,16 @@ final class LongPoll implements Runnable {
     /** Ends after the loop's current task, which may commit records of further partitions. */
     private void endSoon() {
         if (phase != Phase.ENDING) {
-            phase = Phase.ENDING;
-            Objects.requireNonNull(deadlineBucket).remove(this);
-            deadlineBucket = deadlines.scheduleTask(DeadlineQueue.IMMEDIATELY, this);
+            scheduleEnd(Phase.ENDING, DeadlineQueue.IMMEDIATELY);
         }
     }
 
-    private void endNow() {
-        phase = Phase.ENDING;
-        for (PartitionListener listener : listeners) {
-            listener.leader.removeListener(listener);
+    private void scheduleEnd(Phase nextPhase, long endMs) {
+        phase = nextPhase;
+        if (deadlineBucket != null) {
+            deadlineBucket.remove(this);
         }
-        onEnd.run();
+        deadlineBucket = deadlines.scheduleTask(endMs, this);
     }
 
     private static long roundDown(long timeMs, long stepMs) {
@@ -132,16 +134,21 @@ final class LongPoll implements Runnable {
         PartitionListener(PartitionFetch partition, PartitionLeader leader) {
             this.partition = partition;
             this.leader = leader;
-            countedBytes = partition.estimateReadableBytes();
+            countedBytes = partition.estimateReadableBytes(minBytes);
         }
 
         @Override
         public void handleCommit(PartitionLeader committedLeader) {
-            long newBytes = partition.estimateReadableBytes();
+            if (phase != Phase.LISTENING) {
+                return;
+            }
+            long newBytes = partition.estimateReadableBytes(minBytes);
             readableBytes += newBytes - countedBytes;
             countedBytes = newBytes;
             if (readableBytes >= minBytes) {
-                endSoon();
+                long nowMs = deadlines.getNowMs();
+                long endMs = computePacingEndMs(nowMs, leader);
+                scheduleEnd(Phase.PACING, endMs > nowMs ? endMs : DeadlineQueue.IMMEDIATELY);
             }
         }
 

@@ -75,14 +75,17 @@ final class PartitionFetch {
                 : null;
     }
 
-    /** Estimates the readable bytes from the log's average record size. The result is positive if there are any. */
-    long estimateReadableBytes() {
+    /** Estimates the readable bytes, positive if there are any, from the average record size unless fewer suffice. */
+    long estimateReadableBytes(int sufficientBytes) {
         PartitionLog log = findReadableLog();
         if (log == null) {
             return 0;
         }
-        long recordBytes = Math.max(1, log.getSizeBytes() / (log.getLogEndOffset() - log.getLogStartOffset()));
-        return (log.getHighWatermark() - getOffset()) * recordBytes;
+        long recordCount = log.getHighWatermark() - getOffset();
+        if (recordCount >= sufficientBytes) {
+            return recordCount;
+        }
+        return recordCount * Math.max(1, log.getSizeBytes() / (log.getLogEndOffset() - log.getLogStartOffset()));
     }
 
     /** P3: decides, as a part of {@code barrier}, whether the consumer has diverged or is out of range. */

@@ -119,10 +119,6 @@ final class TestCluster {
         ScriptedController.Channel channel = controller.registerBroker(runtime);
         ReplicaManager replicas = new ReplicaManager(runtime, ReplicationSettings.DEFAULTS, channel, store);
         store.setListener(new StorageListener() {
-            @Override
-            public void handleDurablePosition(PartitionLog log) {
-                replicas.handleDurablePosition(log);
-            }
 
             @Override
             public void handleDamage() {

@@ -21,6 +21,7 @@ final class AppendQueue {
     private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>(2);
     private final Deque<PendingAcknowledgement> pendingAcknowledgements = new ArrayDeque<>(2);
     private boolean loadingProducer;
+    private long commitLatencyMs;
 
     AppendQueue(LeaderSet leaderSet, Leader leader) {
         this.leaderSet = leaderSet;
@@ -30,6 +31,10 @@ final class AppendQueue {
 
     boolean isEmpty() {
         return waitingBatches.isEmpty() && pendingAcknowledgements.isEmpty();
+    }
+
+    long getCommitLatencyMs() {
+        return commitLatencyMs;
     }
 
     void submitBatch(ByteBuffer batch, Consumer<AppendResult> callback) {
@@ -60,6 +65,10 @@ final class AppendQueue {
 
     void acknowledgeCommitted() {
         long highWatermark = leader.getLog().getHighWatermark();
+        PendingAcknowledgement oldest = pendingAcknowledgements.peekFirst();
+        if (oldest != null && oldest.requiredOffset() <= highWatermark) {
+            commitLatencyMs = context.clock().getActiveMs() - oldest.arrivalMs();
+        }
         while (!pendingAcknowledgements.isEmpty()
                 && pendingAcknowledgements.getFirst().requiredOffset() <= highWatermark) {
             PendingAcknowledgement committed = pendingAcknowledgements.removeFirst();

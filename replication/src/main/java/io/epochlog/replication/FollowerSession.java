@@ -14,14 +14,14 @@ import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.storage.LogSnapshot;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class FollowerSession {
 
     private final ReplicationContext context;
     private final BrokerIncarnation leader;
-    private final Map<Integer, Follower> followers = new LinkedHashMap<>();
+    private final Int2ObjectMap<Follower> followers = new Int2ObjectLinkedOpenHashMap<>();
     private final PacedTask fetchTask;
     private @Nullable Link link;
     private int nextHandle;

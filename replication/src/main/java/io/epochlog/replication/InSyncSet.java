@@ -19,6 +19,7 @@ final class InSyncSet {
     private final ReplicationContext context;
     private final PartitionLog log;
     private final List<FollowerProgress> followers = new ArrayList<>(2);
+    private final int epoch;
     private PartitionState state;
 
     /** The version that the pending proposal names. It stays pending until the metadata shows a later one (R5). */
@@ -28,6 +29,7 @@ final class InSyncSet {
         this.context = context;
         this.log = log;
         this.state = state;
+        epoch = state.epoch();
     }
 
     void applyState(PartitionState newState) {
@@ -224,7 +226,7 @@ final class InSyncSet {
     }
 
     private long getOffsetInEpoch(LogPosition position) {
-        return position.epoch() == state.epoch() ? position.offset() : -1;
+        return position.epoch() == epoch ? position.offset() : -1;
     }
 
     private void submitProposal(PartitionProposal proposal) {

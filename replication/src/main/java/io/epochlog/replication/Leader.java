@@ -88,6 +88,11 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
+    public long getCommitLatencyMs() {
+        return appends.getCommitLatencyMs();
+    }
+
+    @Override
     public void addListener(LeaderListener listener) {
         listeners.add(listener);
     }

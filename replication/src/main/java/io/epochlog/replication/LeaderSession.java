@@ -18,6 +18,8 @@ import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,7 +40,7 @@ final class LeaderSession {
     private final PeerConnection connection;
     private final BrokerIncarnation follower;
     private final SendScheduler scheduler;
-    private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+    private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<PartitionId, EpochLookup> waitingLookups = new LinkedHashMap<>();
     private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
     private List<EpochAnswer> unsentAnswers = new ArrayList<>();

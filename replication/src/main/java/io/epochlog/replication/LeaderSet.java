@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * leaders: those with something outstanding. An idle, fully replicated partition costs nothing.
  */
 final class LeaderSet {
+    /** Each tick costs four socket calls per session, so a broker with many peers ticks less often. */
+    private static final int SESSIONS_PER_SEND_INTERVAL = 6;
+
+    private static final int MAX_TICK_MULTIPLE = 3;
     private final ReplicationContext context;
     private final Map<PartitionId, Leader> leaders = new LinkedHashMap<>();
     private final Map<Integer, LeaderSession> sessions = new LinkedHashMap<>();
@@ -143,6 +147,8 @@ final class LeaderSet {
     }
 
     void handleTick() {
+        int tickMultiple = Math.clamp(Math.ceilDiv(sessions.size(), SESSIONS_PER_SEND_INTERVAL), 1, MAX_TICK_MULTIPLE);
+        sendTask.setIntervalNanos(tickMultiple * context.settings().sendIntervalNanos());
         List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
         reviewWatchedLeaders();
     }

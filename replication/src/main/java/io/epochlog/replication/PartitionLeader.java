@@ -31,6 +31,9 @@ public interface PartitionLeader {
     /** Returns whether the epoch's start entry is committed; until then the high watermark can be stale (H23). */
     boolean isEpochCommitted();
 
+    /** Returns how long the oldest batch of the latest commit had waited for it. */
+    long getCommitLatencyMs();
+
     void addListener(LeaderListener listener);
 
     void removeListener(LeaderListener listener);

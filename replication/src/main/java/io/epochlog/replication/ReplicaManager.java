@@ -8,7 +8,6 @@ import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.storage.LogStore;
-import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -86,12 +85,6 @@ public final class ReplicaManager implements LocalReplicas {
             onIdle.run();
         } else {
             closedReplicas.close(onIdle);
-        }
-    }
-
-    public void handleDurablePosition(PartitionLog log) {
-        if (replicas != null) {
-            replicas.handleDurablePosition(log);
         }
     }
 

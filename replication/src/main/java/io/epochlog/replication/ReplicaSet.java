@@ -7,7 +7,6 @@ import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.storage.PartitionLog;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -80,14 +79,6 @@ final class ReplicaSet {
                     .forEach(partitionId -> deleteReplica(partitionId, -1));
         }
         leaders.handleBrokerChanges(changedBrokerIds);
-    }
-
-    void handleDurablePosition(PartitionLog log) {
-        Replica replica = replicas.get(log.getPartitionId());
-        Role role = replica == null ? null : replica.getRole();
-        if (role != null) {
-            role.handleDurablePosition();
-        }
     }
 
     void handleTick() {

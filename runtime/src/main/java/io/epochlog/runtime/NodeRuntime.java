@@ -22,5 +22,10 @@ public record NodeRuntime(
     /** Starts threads that live as long as the node. Their tasks may block on the disk or compute for long. */
     public interface ThreadSource {
         EventLoop startLoop(String threadName);
+
+        /** Starts a thread for bulk work, which yields its core to the threads that clients wait for. */
+        default EventLoop startBackgroundLoop(String threadName) {
+            return startLoop(threadName);
+        }
     }
 }

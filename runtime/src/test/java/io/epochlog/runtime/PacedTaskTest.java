@@ -13,13 +13,22 @@ class PacedTaskTest {
     private final PacedTask task = new PacedTask(loop, 100, () -> runTimesNanos.add(loop.nowNanos));
 
     @Test
-    void runsAtOnceWhenIdleAndAtMultiplesOfIntervalUnderLoad() {
-        for (long requestNanos : List.of(30L, 30L, 40L, 99L, 150L, 730L)) {
+    void runsAtMultiplesOfIntervalUnderLoad() {
+        for (long requestNanos = 0; requestNanos < 1_250; requestNanos += 2) {
+            loop.advanceTo(requestNanos);
+            task.requestRun();
+        }
+        assertThat(runTimesNanos).endsWith(800L, 900L, 1_000L, 1_100L, 1_200L);
+    }
+
+    @Test
+    void runsAtOnceWhenIdleAndAtQuarterIntervalsWhenQuiet() {
+        for (long requestNanos : List.of(30L, 30L, 40L, 45L, 60L, 730L)) {
             loop.advanceTo(requestNanos);
             task.requestRun();
         }
         loop.advanceTo(1_000);
-        assertThat(runTimesNanos).containsExactly(30L, 100L, 200L, 730L);
+        assertThat(runTimesNanos).containsExactly(30L, 50L, 75L, 730L);
     }
 
     @Test

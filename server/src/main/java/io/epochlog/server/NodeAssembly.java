@@ -1,5 +1,6 @@
 package io.epochlog.server;
 
+import io.epochlog.server.loop.WorkerThreads;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -61,7 +62,7 @@ final class NodeAssembly {
         runtime = new NodeRuntime(
                 config.getNodeId(),
                 stateLoop,
-                threadName -> ThreadLoop.createWorker(threadName, failureHandler),
+                new WorkerThreads(failureHandler),
                 disk,
                 network,
                 new SplittableRandom(new SecureRandom().nextLong()),

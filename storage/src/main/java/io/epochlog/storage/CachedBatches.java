@@ -77,10 +77,10 @@ final class CachedBatches {
 
     /** Returns the index of the batch that contains {@code offset}: 0 if it is earlier, the count if it is later. */
     int findIndex(long offset) {
-        if (count > 0 && offset >= getBaseOffset(count - 1)) {
-            return offset < endOffset ? count - 1 : count;
-        }
-        return Search.countPrefix(count, index -> getBaseOffset(index + 1) <= offset);
+        // Each batch holds at least one offset, so a search near the log end reads only the last elements.
+        int firstIndex = Math.clamp(count - (endOffset - offset), 0, count);
+        return firstIndex
+                + Search.countPrefix(count - firstIndex, index -> getBaseOffset(firstIndex + index + 1) <= offset);
     }
 
     /** Adds the batch whose header is at {@code position} of {@code source}. Append times never decrease. */

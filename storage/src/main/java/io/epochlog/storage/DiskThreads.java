@@ -19,7 +19,7 @@ final class DiskThreads {
 
     DiskThreads(NodeRuntime runtime, StorageSettings settings, StorageMetrics metrics) {
         Function<String, Worker> startWorker = name -> new Worker(
-                runtime.threads().startLoop(name),
+                runtime.threads().startBackgroundLoop(name),
                 new SegmentReader(runtime.disk(), metrics.indexRebuilds),
                 new AlignedBuffer(runtime.disk()));
         walThread = runtime.threads().startLoop("wal");

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class EpochHistory {
     private final List<EpochEntry> entries = new ArrayList<>();
 
+    /** Repeats the last entry, because every append reads it. */
+    private int lastEpoch = -1;
+
     /** Returns a live, unmodifiable view. */
     public List<EpochEntry> getEntries() {
         return Collections.unmodifiableList(entries);
@@ -22,7 +25,7 @@ public final class EpochHistory {
 
     /** Returns -1 if the history is empty. */
     public int getLastEpoch() {
-        return entries.isEmpty() ? -1 : entries.getLast().epoch();
+        return lastEpoch;
     }
 
     /** Returns the first entry above {@code epoch}, or null. */
@@ -54,11 +57,13 @@ public final class EpochHistory {
                 entry,
                 entries);
         entries.add(entry);
+        lastEpoch = entry.epoch();
     }
 
     public void removeEntriesAbove(int epoch) {
         entries.subList(countEntriesWhile(entry -> entry.epoch() <= epoch), entries.size())
                 .clear();
+        lastEpoch = entries.isEmpty() ? -1 : entries.getLast().epoch();
     }
 
     /** Binary search for the length of the prefix that satisfies {@code condition}. */

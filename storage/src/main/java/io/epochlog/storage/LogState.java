@@ -137,11 +137,8 @@ final class LogState {
     /** Implements {@link PartitionLog#readCached}. */
     @Nullable
     ByteBuffer readCached(CacheView view, long offset, long endOffset, int maxBytes) {
-        if (offset < batches.getBaseOffset(0)) {
-            return null;
-        }
         int firstIndex = batches.findIndex(offset);
-        if (batches.getAddress(firstIndex) < view.getStartAddress()) {
+        if (offset < batches.getBaseOffset(firstIndex) || batches.getAddress(firstIndex) < view.getStartAddress()) {
             return null;
         }
         int endIndex = batches.findEndIndex(firstIndex, endOffset, maxBytes);

@@ -32,6 +32,9 @@ public interface PartitionLog {
      */
     LogPosition getDurablePosition();
 
+    /** Sets what runs, never inside a call to the store, after the durable position has changed. */
+    void setDurabilityListener(Runnable listener);
+
     /** Returns a live view. */
     EpochHistory getEpochHistory();
 

@@ -2,8 +2,6 @@ package io.epochlog.storage;
 
 /** Events of a {@link LogStore}, on the state thread and never inside a call to the store. */
 public interface StorageListener {
-    /** The durable position of {@code log} changed. */
-    void handleDurablePosition(PartitionLog log);
 
     /**
      * Stored data failed its checksum at run time. The damage is durably noted and {@link LogStore#getDiskReport} names

@@ -7,7 +7,7 @@ import io.epochlog.runtime.disk.Disk;
  *
  * @param cacheBytes capacity of the tail cache, which is allocated as it fills; also bounds the WAL to replay
  * @param cacheBlockBytes allocation unit of the tail cache and largest single write, a power of two
- * @param checkpointIntervalBytes WAL bytes between checkpoints, at most half of {@code cacheBytes}
+ * @param checkpointIntervalBytes WAL bytes between checkpoints, at most three quarters of {@code cacheBytes}
  * @param checkpointDelayMs delay of the checkpoint that frees files after retention or deletion
  * @param walFileBytes capacity of the largest WAL file; the first files are smaller
  * @param walBacklogBytes unsynced WAL bytes above which the store is backlogged
@@ -38,13 +38,13 @@ public record StorageSettings(
     private static final int MIB = 1 << 20;
 
     public static final StorageSettings DEFAULTS = new StorageSettings(
-            256L * MIB,
+            384L * MIB,
             2 * MIB,
-            128L * MIB,
+            272L * MIB,
             5_000,
             16 * MIB,
             32L * MIB,
-            3_000_000,
+            4_000_000,
             64 * MIB,
             128 * 1024,
             4,
@@ -75,7 +75,7 @@ public record StorageSettings(
     public StorageSettings {
         checkRange("cacheBlockBytes", cacheBlockBytes, Disk.BLOCK_SIZE, 64 * MIB);
         checkRange("cacheBytes", cacheBytes, 2L * cacheBlockBytes, Long.MAX_VALUE);
-        checkRange("checkpointIntervalBytes", checkpointIntervalBytes, 1, cacheBytes / 2);
+        checkRange("checkpointIntervalBytes", checkpointIntervalBytes, 1, cacheBytes / 4 * 3);
         checkRange("checkpointDelayMs", checkpointDelayMs, 0, Integer.MAX_VALUE);
         checkRange("walFileBytes", walFileBytes, Disk.BLOCK_SIZE, 1024 * MIB);
         checkRange("walBacklogBytes", walBacklogBytes, 1, 1024 * MIB);

@@ -105,12 +105,6 @@ final class StoreJournal {
         });
     }
 
-    void reportDurablePosition(PartitionLog log) {
-        if (listener != null) {
-            listener.handleDurablePosition(log);
-        }
-    }
-
     private void writeMetadataIndex() {
         if (metadataIndex > state.getMetadataIndex()) {
             WalEntry entry = new WalEntry.RecordMetadataIndex(metadataIndex);

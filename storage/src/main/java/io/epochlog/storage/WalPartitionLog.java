@@ -21,6 +21,7 @@ final class WalPartitionLog implements PartitionLog {
     private final PartitionId partitionId;
     private final ProducerTracker producers;
     private final DurabilityTracker durability;
+    private Runnable durabilityListener = () -> {};
 
     WalPartitionLog(StoreContext context, StoreJournal journal, LogState log) {
         this.context = context;
@@ -30,7 +31,7 @@ final class WalPartitionLog implements PartitionLog {
         producers = new ProducerTracker(context, journal.getState(), log, damage -> journal.reportDamage(log, damage));
         durability = new DurabilityTracker(journal.getWal(), log.getEndPosition(), () -> {
             if (!log.isDeleted()) {
-                journal.reportDurablePosition(this);
+                durabilityListener.run();
             }
         });
     }
@@ -63,6 +64,11 @@ final class WalPartitionLog implements PartitionLog {
     @Override
     public LogPosition getDurablePosition() {
         return durability.getDurablePosition();
+    }
+
+    @Override
+    public void setDurabilityListener(Runnable listener) {
+        durabilityListener = listener;
     }
 
     @Override

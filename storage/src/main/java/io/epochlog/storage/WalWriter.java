@@ -86,6 +86,7 @@ final class WalWriter {
     long appendBatches(PartitionId partitionId, long highWatermark, long appendTimeMs, ByteBuffer batches) {
         appendBytes(WalFrames.encodeAppendHeader(
                 appendHeader, partitionId, highWatermark, appendTimeMs, batches.remaining()));
+        commitTask.requestRun();
         return appendBytes(batches);
     }
 
@@ -93,6 +94,7 @@ final class WalWriter {
         if (entry instanceof WalEntry.BeginIncarnation begin) {
             incarnation = begin.incarnation();
         }
+        commitTask.requestRun();
         appendBytes(WalFrames.encodeEntry(entry));
     }
 
@@ -125,7 +127,6 @@ final class WalWriter {
             openFrame = new Frame(endAddress);
             frames.add(openFrame);
             endAddress += WalFrames.HEADER_BYTES;
-            commitTask.requestRun();
         }
         long address = endAddress;
         endAddress += bytes.remaining();

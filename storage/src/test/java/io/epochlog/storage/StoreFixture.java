@@ -56,11 +56,6 @@ final class StoreFixture implements StorageListener {
     }
 
     @Override
-    public void handleDurablePosition(PartitionLog log) {
-        reportedPositions.put(log.getPartitionId(), log.getDurablePosition());
-    }
-
-    @Override
     public void handleDamage() {
         damageEventCount++;
     }
@@ -83,7 +78,13 @@ final class StoreFixture implements StorageListener {
     }
 
     PartitionLog getLog() {
-        return store.getOrCreateLog(PARTITION);
+        return observeLog(PARTITION);
+    }
+
+    PartitionLog observeLog(PartitionId partitionId) {
+        PartitionLog log = store.getOrCreateLog(partitionId);
+        log.setDurabilityListener(() -> reportedPositions.put(partitionId, log.getDurablePosition()));
+        return log;
     }
 
     long getCount(String name) {

@@ -24,7 +24,7 @@ class WalLogStoreTest {
         fixture.simulation.runForMs(100);
         long syncCount = fixture.disk.getSyncCount();
         for (int index = 0; index < 450; index++) {
-            fixture.store.getOrCreateLog(StoreFixture.createPartitionId(index)).startEpoch(1);
+            fixture.observeLog(StoreFixture.createPartitionId(index)).startEpoch(1);
         }
         fixture.awaitDurable();
         assertThat(fixture.disk.getSyncCount()).isEqualTo(syncCount + 1);

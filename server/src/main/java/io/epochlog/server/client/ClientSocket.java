@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientSocket extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSocket.class);
+    private static final short FETCH_API_KEY = 1;
     private static final int MAX_QUEUED_BYTES = 64 * 1024;
     private static final int MAX_REQUESTS_PER_TURN = 16;
     private static final int MAX_BYTES_PER_TURN = 64 * 1024;
@@ -214,6 +215,10 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         owner.runOnStateLoop(task);
     }
 
+    private static boolean isFetch(ByteBuffer request) {
+        return request.limit() >= Short.BYTES && request.getShort(0) == FETCH_API_KEY;
+    }
+
     private boolean canDispatch() {
         return !requests.isEmpty() && !paused && !closing && link.isWritable();
     }
@@ -241,7 +246,12 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         accountedBytes = heldBytes;
         if (!turnRequested && canDispatch()) {
             turnRequested = true;
-            loop.executeAtLowPriority(turnTask);
+            // A Fetch that waits returns more records, whereas any other request that waits only adds latency.
+            if (isFetch(requests.element())) {
+                loop.executeAtLowestPriority(turnTask);
+            } else {
+                loop.executeAtLowPriority(turnTask);
+            }
         }
         if (disconnected && requests.isEmpty()) {
             loop.execute(this::closeNow);

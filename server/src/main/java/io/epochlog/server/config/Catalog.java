@@ -185,7 +185,7 @@ public final class Catalog {
                 "fetch.max.pacing.ms",
                 "maxFetchPacingMs",
                 createRange("milliseconds", 0, 1000),
-                "The longest interval between two answers to a caught-up consumer of a busy broker. 0 answers at once.");
+                "How long a busy broker may hold a record, from its arrival, to send it with others. 0 answers at once.");
     }
 
     private static void defineStorageSettings() {
@@ -199,7 +199,7 @@ public final class Catalog {
                 "storage.checkpoint.interval.bytes",
                 "checkpointIntervalBytes",
                 createRange("bytes", MIB, 512 * GIB),
-                "Write-ahead log bytes between checkpoints; at most half of storage.cache.bytes.");
+                "Write-ahead log bytes between checkpoints; at most three quarters of storage.cache.bytes.");
         storage.expose(
                 "storage.commit.interval.ns",
                 "commitIntervalNanos",

@@ -1,5 +1,6 @@
 package io.epochlog.server.disk;
 
+import io.epochlog.server.os.Linux;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
@@ -71,6 +72,9 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public ByteBuffer allocateAligned(int sizeBytes) {
+        if (sizeBytes % Linux.HUGE_PAGE_BYTES == 0 && sizeBytes > 0) {
+            return Linux.allocateHugePages(sizeBytes);
+        }
         ByteBuffer memory = ByteBuffer.allocateDirect(Math.addExact(sizeBytes, BLOCK_SIZE));
         return memory.slice(BLOCK_SIZE - memory.alignmentOffset(0, BLOCK_SIZE), sizeBytes);
     }

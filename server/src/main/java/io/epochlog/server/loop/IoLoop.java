@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * <ol>
  *   <li>socket events: peer messages are handled, client requests are only queued;
  *   <li>timers and tasks;
- *   <li>low-priority tasks (client requests), then the tasks that those submitted;
+ *   <li>low-priority tasks (client requests), lowest-priority tasks (Fetch requests), then the tasks that those submitted;
  *   <li>flushes, so that all output of the iteration to one socket shares a system call.
  * </ol>
  *
@@ -67,6 +67,11 @@ public final class IoLoop extends ThreadLoop {
         nettyLoop.lowPriorityTasks.add(task);
     }
 
+    /** Like {@link #executeAtLowPriority}, in a queue of its own, so that a backlog here does not delay that one. */
+    public void executeAtLowestPriority(Runnable task) {
+        nettyLoop.lowestPriorityTasks.add(task);
+    }
+
     /** Runs {@code task} at the end of the current iteration. Call on this loop. */
     public void executeAtFlush(Runnable task) {
         nettyLoop.flushTasks.add(task);
@@ -84,29 +89,31 @@ public final class IoLoop extends ThreadLoop {
             if (nettyLoop.isShuttingDown()) {
                 continue;
             }
-            if (!nettyLoop.lowPriorityTasks.isEmpty()) {
-                runLowPriorityTasks();
+            if (!nettyLoop.canBlock()) {
+                runWithinBudget(nettyLoop.lowPriorityTasks);
+                runWithinBudget(nettyLoop.lowestPriorityTasks);
                 nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
             }
             for (Runnable task = nettyLoop.flushTasks.poll(); task != null; task = nettyLoop.flushTasks.poll()) {
                 task.run();
             }
             long sleepNanos = pacer.computeSleepNanos(getMonotonicNanos(), eventCount);
-            if (sleepNanos > 0 && nettyLoop.lowPriorityTasks.isEmpty()) {
+            if (sleepNanos > 0 && nettyLoop.canBlock()) {
                 LockSupport.parkNanos(sleepNanos);
             }
         }
     }
 
-    private void runLowPriorityTasks() {
+    private static void runWithinBudget(Queue<Runnable> tasks) {
         long startNanos = System.nanoTime();
-        do {
-            nettyLoop.lowPriorityTasks.remove().run();
-        } while (!nettyLoop.lowPriorityTasks.isEmpty() && System.nanoTime() - startNanos < PHASE_BUDGET_NANOS);
+        while (!tasks.isEmpty() && System.nanoTime() - startNanos < PHASE_BUDGET_NANOS) {
+            tasks.remove().run();
+        }
     }
 
     private static final class NettyLoop extends ManualIoEventLoop {
         final Queue<Runnable> lowPriorityTasks = new ArrayDeque<>();
+        final Queue<Runnable> lowestPriorityTasks = new ArrayDeque<>();
         final Queue<Runnable> flushTasks = new ArrayDeque<>();
 
         NettyLoop(Transport transport) {
@@ -115,7 +122,7 @@ public final class IoLoop extends ThreadLoop {
 
         @Override
         protected boolean canBlock() {
-            return lowPriorityTasks.isEmpty();
+            return lowPriorityTasks.isEmpty() && lowestPriorityTasks.isEmpty();
         }
     }
 }

@@ -96,10 +96,7 @@ final class ScriptedScenario extends Scenario {
         });
         brokers.put(brokerId, new Broker(runtime.loop(), store, replicas, api));
         store.setListener(new StorageListener() {
-            @Override
-            public void handleDurablePosition(PartitionLog log) {
-                replicas.handleDurablePosition(log);
-            }
+            
 
             @Override
             public void handleDamage() {

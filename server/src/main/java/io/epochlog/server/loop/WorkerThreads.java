@@ -1,0 +1,25 @@
+package io.epochlog.server.loop;
+
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.NodeRuntime;
+import java.util.function.Consumer;
+
+import io.epochlog.server.os.Linux;
+
+/** Starts a node's threads that have no sockets. */
+public record WorkerThreads(Consumer<Throwable> failureHandler) implements NodeRuntime.ThreadSource {
+    /** Such a thread gets about a tenth of a core that an ordinary thread competes for. */
+    private static final int BACKGROUND_NICE_INCREMENT = 10;
+
+    @Override
+    public EventLoop startLoop(String threadName) {
+        return ThreadLoop.createWorker(threadName, failureHandler);
+    }
+
+    @Override
+    public EventLoop startBackgroundLoop(String threadName) {
+        EventLoop loop = startLoop(threadName);
+        loop.execute(() -> Linux.lowerThreadPriority(BACKGROUND_NICE_INCREMENT));
+        return loop;
+    }
+}

@@ -1,0 +1,57 @@
+package io.epochlog.server.os;
+
+import java.nio.ByteBuffer;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+
+/** The C library calls that the JDK has no API for. Both are hints, so their error results are ignored. */
+@SuppressWarnings("restricted")
+public final class Linux {
+    public static final int HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final int MADV_HUGEPAGE = 14;
+    private static final MethodHandle NICE = linkFunction("nice", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
+    private static final MethodHandle ALIGNED_ALLOC = linkFunction(
+            "aligned_alloc", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
+    private static final MethodHandle MADVISE = linkFunction(
+            "madvise", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
+    private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
+
+    private Linux() {}
+
+    /** Raises the nice value of the calling thread; on Linux each thread has its own. */
+    public static void lowerThreadPriority(int niceIncrement) {
+        invokeFunction(NICE, niceIncrement);
+    }
+
+    /**
+     * Allocates zeroed memory that is freed once it is unreachable. On transparent huge pages, random reads miss the TLB
+     * less often, and a direct write is one contiguous transfer instead of one per 4 KiB.
+     */
+    public static ByteBuffer allocateHugePages(int sizeBytes) {
+        MemorySegment address = (MemorySegment) invokeFunction(ALIGNED_ALLOC, (long) HUGE_PAGE_BYTES, (long) sizeBytes);
+        if (address.equals(MemorySegment.NULL)) {
+            throw new OutOfMemoryError("cannot allocate sizeBytes=" + sizeBytes);
+        }
+        invokeFunction(MADVISE, address, (long) sizeBytes, MADV_HUGEPAGE);
+        return address.reinterpret(sizeBytes, Arena.ofAuto(), memory -> invokeFunction(FREE, memory)).fill((byte) 0).asByteBuffer();
+    }
+
+    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    }
+
+    private static Object invokeFunction(MethodHandle function, Object... arguments) {
+        try {
+            return function.invokeWithArguments(arguments);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call function=" + function, failure);
+        }
+    }
+}
