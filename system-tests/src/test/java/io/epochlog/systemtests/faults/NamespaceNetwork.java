@@ -80,6 +80,7 @@ final class NamespaceNetwork implements BeforeEachCallback, AfterEachCallback {
         assumeTrue(
                 new TestProcess("unshare", "--net", "true").run().exitCode() == 0,
                 "creating network namespaces requires root");
+        Runtime.getRuntime().addShutdownHook(new Thread(this::deleteNetwork));
         addNamespace(bridgeNamespace);
         runIp("-n " + bridgeNamespace + " link add hub up type bridge");
         applyRules("add table bridge faults; add chain bridge faults forward { type filter hook forward priority 0; }");
@@ -96,6 +97,10 @@ final class NamespaceNetwork implements BeforeEachCallback, AfterEachCallback {
 
     @Override
     public void afterEach(ExtensionContext context) {
+        deleteNetwork();
+    }
+
+    private synchronized void deleteNetwork() {
         while (!cleanupCommands.isEmpty()) {
             runIp(cleanupCommands.pop());
         }

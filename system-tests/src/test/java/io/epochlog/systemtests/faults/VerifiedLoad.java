@@ -143,7 +143,9 @@ final class VerifiedLoad implements AutoCloseable {
 
     /** P5: runs {@code action}, and requires service to resume in the state that it leaves, within the limit. */
     void assertFailover(String description, FaultAction action) throws Exception {
-        assertStall(description, measureStallMs(action));
+        RunQueueDelay delay = new RunQueueDelay();
+        long stallMs = measureStallMs(action);
+        assertStall(description + " (client run queue delay " + delay.measureMaxDelayMs() + " ms)", stallMs);
     }
 
     /**
@@ -262,11 +264,11 @@ final class VerifiedLoad implements AutoCloseable {
 
     /** The load average helps to distinguish a slow failover from an overloaded machine. */
     private static void printStall(String description, long stallMs) {
-        System.out.printf(
+        System.out.print(String.format(
                 Locale.ROOT,
                 "stall %5d ms  load average %5.1f  %s%n",
                 stallMs,
                 ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(),
-                description);
+                description));
     }
 }
