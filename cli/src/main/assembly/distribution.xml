@@ -8,6 +8,7 @@
       <includes>
         <include>bin/epochlog</include>
         <include>bin/find-jdk</include>
+        <include>bench/fleet/*</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>

@@ -1,5 +1,7 @@
 package io.epochlog.bench;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import io.epochlog.bench.client.RunContext;
 import io.epochlog.bench.cluster.FaultInjector;
 import io.epochlog.bench.cluster.ResourceSampler;
@@ -64,6 +66,7 @@ public final class BenchRun {
                         "warning: the cluster has " + brokerCount + " live brokers, but the workload has brokers="
                                 + workload.topology().brokerCount());
             }
+            long startNanos = System.nanoTime();
             if (shard == null || shard.index() == 0) {
                 progress.accept("creating " + workload.topology().topicCount() + " topics with "
                         + workload.topology().partitionCount() + " partitions");
@@ -71,6 +74,9 @@ public final class BenchRun {
             }
             try {
                 admin.listEndOffsets();
+                progress.accept(String.format(
+                        Locale.ROOT, "all partitions serve after %.1f s", (System.nanoTime() - startNanos) / 1e9));
+                selectUnaffectedPartitions(admin);
                 return runClients(admin);
             } catch (InterruptedException e) {
                 throw new BenchException("the run was interrupted");
@@ -79,6 +85,14 @@ public final class BenchRun {
                     deleteTopics(admin);
                 }
             }
+        }
+    }
+
+    /** A fault's broker index is also the broker's ID in a local cluster; other clusters must follow that. */
+    private void selectUnaffectedPartitions(TopicAdmin admin) {
+        Set<Integer> brokerIds = workload.schedule().faults().stream().map(Fault::brokerIndex).collect(Collectors.toSet());
+        if (!brokerIds.isEmpty()) {
+            context.statistics().setUnaffectedPartitions(admin.listPartitionsAvoiding(brokerIds));
         }
     }
 
@@ -114,6 +128,9 @@ public final class BenchRun {
             IntStream.range(0, topology.groupCount()).forEach(clients::startGroup);
             clients.startProducers();
             context.clock().setStartTime(shard == null ? awaitAssignment(clients) : checkStartTime(shard));
+            if (shard != null) {
+ reportAssignment(clients, shard);
+}
             if (faults != null) {
                 faults.start();
             }
@@ -145,6 +162,21 @@ public final class BenchRun {
         }
         progress.accept("the load starts in " + remaining.toSeconds() + " s");
         return shard.startTime();
+    }
+
+    /** A shard knows only its own consumers. Reports when their assignments last changed before the load starts. */
+    private void reportAssignment(ClientFleet clients, Shard shard) throws InterruptedException {
+        List<Integer> counts = List.of();
+        int lastChangeSecond = 0;
+        for (int second = 1; Instant.now().plusSeconds(1).isBefore(shard.startTime()); second++) {
+            Thread.sleep(Duration.ofSeconds(1));
+            List<Integer> newCounts = clients.getAssignedCounts();
+            lastChangeSecond = newCounts.equals(counts) ? lastChangeSecond : second;
+            counts = newCounts;
+        }
+        progress.accept(counts.stream().mapToInt(Integer::intValue).sum() + " partitions assigned to "
+                + counts.stream().filter(count -> count > 0).count() + " of " + counts.size()
+                + " consumers, last changed after " + lastChangeSecond + " s");
     }
 
     /** Waits until every partition is assigned, every member that can have one does, and nothing moves for a second. */

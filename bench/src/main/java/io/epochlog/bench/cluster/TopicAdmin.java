@@ -1,5 +1,9 @@
 package io.epochlog.bench.cluster;
 
+import java.util.BitSet;
+import java.util.Set;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.clients.admin.TopicDescription;
 import io.epochlog.bench.BenchException;
 import io.epochlog.bench.client.ClientProperties;
 import io.epochlog.bench.client.RunNames;
@@ -104,15 +108,34 @@ public final class TopicAdmin implements AutoCloseable {
         }
     }
 
+    /** Returns the indexes of the partitions that have no replica on any of {@code brokerIds}. */
+    public BitSet listPartitionsAvoiding(Set<Integer> brokerIds) {
+        Workload.Topology topology = workload.topology();
+        List<String> topicNames = listTopicNames();
+        Map<String, TopicDescription> descriptions =
+                await("describe the topics", admin.describeTopics(topicNames).allTopicNames(), OPERATION_TIMEOUT);
+        BitSet partitionIndexes = new BitSet();
+        for (int index = 0; index < topology.partitionCount(); index++) {
+            List<Node> replicas = Objects.requireNonNull(descriptions.get(topicNames.get(topology.getTopicIndex(index))))
+                    .partitions()
+                    .get(topology.getIndexInTopic(index))
+                    .replicas();
+            partitionIndexes.set(index, replicas.stream().map(Node::id).noneMatch(brokerIds::contains));
+        }
+        return partitionIndexes;
+    }
+
+    private List<String> listTopicNames() {
+        return IntStream.range(0, workload.topology().topicCount()).mapToObj(names::getTopicName).toList();
+    }
+
     /** Deletes the topics, and those groups that are empty; a group's offsets are deleted with the topics anyway. */
     public void deleteTopicsAndGroups() {
         KafkaFuture<Void> groupDeletion = admin.deleteConsumerGroups(IntStream.range(0, workload.getTotalGroupCount())
                         .mapToObj(names::getGroupName)
                         .toList())
                 .all();
-        List<String> topicNames = IntStream.range(0, workload.topology().topicCount())
-                .mapToObj(names::getTopicName)
-                .toList();
+        List<String> topicNames = listTopicNames();
         await(
                 "delete the topics " + names.getTopicName(0) + " to " + topicNames.getLast(),
                 admin.deleteTopics(topicNames).all(),

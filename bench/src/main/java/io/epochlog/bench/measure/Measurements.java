@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientDescription the kinds of client that ran
  * @param endToEndHistograms an encoded {@link LatencySeries}
+ * @param unaffectedHistograms the end-to-end latency of partitions without a replica on a broker that has a fault
  * @param longestStallsUs by second of the load
  * @param acknowledgedBytes value bytes intended after the warm-up and acknowledged
  * @param errors client and fault injection errors, each of which fails the run
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Measurements(
         String clientDescription,
         List<byte[]> endToEndHistograms,
+        List<byte[]> unaffectedHistograms,
         List<byte[]> acknowledgementHistograms,
         List<byte[]> sendDelayHistograms,
         List<Long> longestStallsUs,

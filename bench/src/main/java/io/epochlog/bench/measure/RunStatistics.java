@@ -1,5 +1,6 @@
 package io.epochlog.bench.measure;
 
+import java.util.BitSet;
 import io.epochlog.bench.workload.RecordIdentity;
 import io.epochlog.bench.workload.Workload;
 import java.util.List;
@@ -13,6 +14,7 @@ public final class RunStatistics {
     private final long warmupEndUs;
     private final long replayStartUs;
     private final LatencySeries endToEnd;
+    private final LatencySeries unaffected;
     private final LatencySeries acknowledgement;
     private final LatencySeries sendDelay;
     private final StallTracker stalls;
@@ -20,6 +22,7 @@ public final class RunStatistics {
     private final LongAdder replayedBytes = new LongAdder();
     private final AtomicLong firstReplayTimeUs = new AtomicLong(Long.MAX_VALUE);
     private final AtomicLong lastReplayTimeUs = new AtomicLong();
+    private volatile BitSet unaffectedPartitions = new BitSet();
 
     public RunStatistics(Workload workload) {
         Workload.Schedule schedule = workload.schedule();
@@ -27,9 +30,15 @@ public final class RunStatistics {
         warmupEndUs = schedule.warmupSeconds() * 1_000_000L;
         replayStartUs = warmupEndUs + (long) (1e6 * Objects.requireNonNullElse(schedule.replayAtSeconds(), 0.0));
         endToEnd = new LatencySeries(schedule.getLoadSeconds());
+        unaffected = new LatencySeries(schedule.getLoadSeconds());
         acknowledgement = new LatencySeries(schedule.getLoadSeconds());
         sendDelay = new LatencySeries(schedule.getLoadSeconds());
         stalls = new StallTracker(workload);
+    }
+
+    /** Names the partitions without a replica on a broker that has a fault. The caller must not modify the set. */
+    public void setUnaffectedPartitions(BitSet partitionIndexes) {
+        unaffectedPartitions = partitionIndexes;
     }
 
     public void recordSend(RecordIdentity identity, long timeUs) {
@@ -48,6 +57,9 @@ public final class RunStatistics {
     public void recordDelivery(int groupIndex, RecordIdentity identity, long timeUs) {
         if (groupIndex != replayGroupIndex) {
             endToEnd.recordLatency(identity.intendedTimeUs(), timeUs);
+            if (unaffectedPartitions.get(identity.partitionIndex())) {
+                unaffected.recordLatency(identity.intendedTimeUs(), timeUs);
+            }
             stalls.recordDelivery(groupIndex, identity, timeUs);
         } else if (identity.intendedTimeUs() < replayStartUs) {
             replayedBytes.add(identity.valueSize());
@@ -84,6 +96,7 @@ public final class RunStatistics {
         return new Measurements(
                 clientDescription,
                 endToEnd.encode(),
+ unaffected.encode(),
                 acknowledgement.encode(),
                 sendDelay.encode(),
                 stalls.getLongestStallsUs(),

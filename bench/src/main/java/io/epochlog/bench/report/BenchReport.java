@@ -50,12 +50,15 @@ public record BenchReport(
      *
      * @param recoverySeconds until the last second whose p99 exceeds the limit has ended; null if the interval's final
      *     second still exceeds it
+     * @param unaffectedP99Ms the worst second of the partitions without a replica on a broker that has a fault; null if
+     *     there is no such partition
      */
     public record FaultEffect(
             double atSeconds,
             String description,
             double longestStallMs,
-            @Nullable Double recoverySeconds) {}
+            @Nullable Double recoverySeconds,
+ @Nullable Double unaffectedP99Ms) {}
 
     /** How fast the replay group read the records that existed when it started. */
     public record ReplayResult(double backlogMegabytes, double seconds, double megabytesPerSecondPerBroker) {}

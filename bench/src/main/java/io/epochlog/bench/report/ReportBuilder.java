@@ -1,5 +1,6 @@
 package io.epochlog.bench.report;
 
+import io.epochlog.bench.measure.LatencySummary;
 import io.epochlog.bench.measure.LatencySeries;
 import io.epochlog.bench.measure.Measurements;
 import io.epochlog.bench.measure.ProcessUsage;
@@ -26,6 +27,7 @@ public final class ReportBuilder {
     private final Workload.Schedule schedule;
     private final List<Measurements> shards;
     private final LatencySeries endToEnd;
+    private final LatencySeries unaffected;
     private final LatencySeries acknowledgement;
     private final LatencySeries sendDelay;
 
@@ -34,11 +36,13 @@ public final class ReportBuilder {
         this.shards = shards;
         schedule = workload.schedule();
         endToEnd = new LatencySeries(schedule.getLoadSeconds());
+        unaffected = new LatencySeries(schedule.getLoadSeconds());
         acknowledgement = new LatencySeries(schedule.getLoadSeconds());
         sendDelay = new LatencySeries(schedule.getLoadSeconds());
         for (Measurements shard : shards) {
             sendDelay.addEncoded(shard.sendDelayHistograms());
             endToEnd.addEncoded(shard.endToEndHistograms());
+            unaffected.addEncoded(shard.unaffectedHistograms());
             acknowledgement.addEncoded(shard.acknowledgementHistograms());
         }
     }
@@ -130,7 +134,13 @@ public final class ReportBuilder {
                         .mapToDouble(BenchReport.Window::longestStallMs)
                         .max()
                         .orElseThrow(),
-                recoveredSecond == endSecond ? null : Math.max(0, recoveredSecond - fault.atSeconds()));
+                recoveredSecond == endSecond ? null : Math.max(0, recoveredSecond - fault.atSeconds()),
+                IntStream.range(schedule.warmupSeconds() + startSecond, schedule.warmupSeconds() + endSecond)
+                        .mapToObj(second -> unaffected.summarize(second, second + 1))
+                        .filter(summary -> summary.count() > 0)
+                        .map(LatencySummary::p99Ms)
+                        .max(Comparator.naturalOrder())
+                        .orElse(null));
     }
 
     private BenchReport.@Nullable ReplayResult summarizeReplay() {

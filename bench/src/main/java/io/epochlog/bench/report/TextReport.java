@@ -47,13 +47,16 @@ public final class TextReport {
         appendLine("Longest stall    %,.0f ms", report.longestStallMs());
         for (BenchReport.FaultEffect fault : report.faults()) {
             appendLine(
-                    "Fault            %s at %.1f s: stall %,.0f ms, %s",
+                    "Fault            %s at %.1f s: stall %,.0f ms, %s%s",
                     fault.description(),
                     fault.atSeconds(),
                     fault.longestStallMs(),
                     fault.recoverySeconds() == null
                             ? "p99 not recovered"
-                            : String.format(Locale.ROOT, "p99 recovered after %.1f s", fault.recoverySeconds()));
+                            : String.format(Locale.ROOT, "p99 recovered after %.1f s", fault.recoverySeconds()),
+                    fault.unaffectedP99Ms() == null
+                            ? ""
+                            : String.format(Locale.ROOT, ", p99 of unaffected partitions %,.1f ms", fault.unaffectedP99Ms()));
         }
         BenchReport.ReplayResult replay = report.replay();
         if (replay != null) {
