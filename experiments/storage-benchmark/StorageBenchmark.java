@@ -32,10 +32,11 @@ import java.util.function.LongSupplier;
  * kill -9; a run with duration 0 recovers that directory, and reads and verifies all of it.
  *
  * <p>Arguments: directory, partition count, producers per partition (0: a new one for each batch), batch bytes, batches
- * per second, seconds.
+ * per second, seconds. The system property {@code epochs} sets how many epochs each log starts first.
  */
 public final class StorageBenchmark implements StorageListener, Metrics {
     private static final int WARM_UP_SECONDS = 10;
+    private static final int EPOCH_COUNT = Integer.getInteger("epochs", 1);
     private static final int READS_PER_LED_BATCH = 5;
     private static final int PARALLEL_REPLAY_COUNT = 4;
 
@@ -113,7 +114,9 @@ public final class StorageBenchmark implements StorageListener, Metrics {
         store.setListener(this);
         for (int index = 0; index < partitionCount; index++) {
             logs[index] = store.getOrCreateLog(new PartitionId(new UUID(1, 1), index));
-            logs[index].startEpoch(logs[index].getEndPosition().epoch() + 1);
+            for (int count = 0; count < EPOCH_COUNT; count++) {
+                logs[index].startEpoch(logs[index].getEndPosition().epoch() + 1);
+            }
         }
         if (seconds == 0) {
             for (int index = 0; index < PARALLEL_REPLAY_COUNT; index++) {
@@ -178,6 +181,9 @@ public final class StorageBenchmark implements StorageListener, Metrics {
                             samples.getLast() / 1e6);
                 }
             });
+            System.gc();
+            long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+            System.out.printf("%d batches in all, live heap %d MiB%n", appendCount, heapBytes >> 20);
             Runtime.getRuntime().halt(0);
         });
     }

@@ -1,7 +1,5 @@
 package io.epochlog.bench;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.epochlog.bench.client.RunContext;
 import io.epochlog.bench.cluster.FaultInjector;
 import io.epochlog.bench.cluster.ResourceSampler;
@@ -18,8 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -90,7 +90,8 @@ public final class BenchRun {
 
     /** A fault's broker index is also the broker's ID in a local cluster; other clusters must follow that. */
     private void selectUnaffectedPartitions(TopicAdmin admin) {
-        Set<Integer> brokerIds = workload.schedule().faults().stream().map(Fault::brokerIndex).collect(Collectors.toSet());
+        Set<Integer> brokerIds =
+                workload.schedule().faults().stream().map(Fault::brokerIndex).collect(Collectors.toSet());
         if (!brokerIds.isEmpty()) {
             context.statistics().setUnaffectedPartitions(admin.listPartitionsAvoiding(brokerIds));
         }
@@ -129,8 +130,8 @@ public final class BenchRun {
             clients.startProducers();
             context.clock().setStartTime(shard == null ? awaitAssignment(clients) : checkStartTime(shard));
             if (shard != null) {
- reportAssignment(clients, shard);
-}
+                reportAssignment(clients, shard);
+            }
             if (faults != null) {
                 faults.start();
             }

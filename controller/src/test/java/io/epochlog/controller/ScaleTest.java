@@ -1,5 +1,10 @@
 package io.epochlog.controller;
 
+import java.util.ArrayList;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.controller.state.ControllerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.protocol.RecordList;
@@ -72,6 +77,46 @@ class ScaleTest {
             return partialImage;
         });
         assertThat(image.toRecords().equals(records)).isTrue();
+    }
+
+    /** {@code -Dcontroller.epochs} sets the number of elections of each partition. */
+    @Test
+    void storesEachEpochInFewBytes() {
+        int epochCount = Integer.getInteger("controller.epochs", 10);
+        WriteBatch setup = new WriteBatch(new ControllerState());
+        for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
+            ReplicaPlacerTest.addBroker(setup, brokerId, "rack" + brokerId % 3, "host" + brokerId, true);
+        }
+        ReplicaPlacerTest.createTopics(setup, BROKER_COUNT / 10, 10 * PARTITIONS_PER_BROKER);
+        ControllerState state = setup.getState();
+        int initialBytes = state.createSnapshot().encodeEntry().remaining();
+        for (int epoch = 1; epoch < epochCount; epoch++) {
+            startEpochs(state, epoch);
+        }
+        measureStep("start the last epoch of all partitions", () -> startEpochs(state, epochCount));
+
+        ByteBuffer snapshot = measureStep("encode snapshot", () -> state.createSnapshot().encodeEntry());
+        System.out.println("snapshot after " + epochCount + " epochs: " + snapshot.remaining() + " bytes");
+        ControllerState restored = measureStep("restore snapshot", () -> ControllerState.restoreFrom(snapshot));
+        assertThat((long) snapshot.remaining() - initialBytes)
+                .isLessThan((40L + 8L * epochCount) * BROKER_COUNT * PARTITIONS_PER_BROKER);
+        PartitionId partitionId = state.getPartitionIndex().getLoad(0).partitions().getLast();
+        assertThat(restored.getLineage(partitionId).listAncestry(epochCount, Integer.MAX_VALUE)).hasSize(epochCount);
+    }
+
+    /** Each epoch holds a million records. Returns the number of partitions. */
+    private static int startEpochs(ControllerState state, int epoch) {
+        LineageEntry start = new LineageEntry(epoch, 1_000_000L * epoch, epoch - 1);
+        List<ControllerRecord> records = new ArrayList<>();
+        for (MetadataRecord record : state.getImage().toRecords()) {
+            if (record instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState old)) {
+                records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
+                        partitionId,
+                        new PartitionState(old.replicas(), List.of(), old.leader(), epoch, epoch, old.isr(), start, -1, -1))));
+            }
+        }
+        state.replayRecords(epoch, records);
+        return records.size();
     }
 
     private static <T> T measureStep(String name, Supplier<T> step) {

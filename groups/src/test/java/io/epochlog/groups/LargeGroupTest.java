@@ -13,12 +13,13 @@ import org.junit.jupiter.api.Test;
 /**
  * One of the fleet's groups. Virtual time excludes computation, so each phase also prints its real duration, which bounds
  * the group thread's CPU time. The system properties {@code groups.members}, {@code groups.topics} and {@code
- * groups.partitions} change the size.
+ * groups.partitions} change the size, and {@code groups.commits} the number of commits of each member.
  */
 class LargeGroupTest {
     private static final int MEMBER_COUNT = Integer.getInteger("groups.members", 10_000);
     private static final int TOPIC_COUNT = Integer.getInteger("groups.topics", 10);
     private static final int PARTITION_COUNT = Integer.getInteger("groups.partitions", 40_000);
+    private static final int COMMIT_COUNT = Integer.getInteger("groups.commits", 6);
 
     private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
     private final List<String> topicNames =
@@ -46,9 +47,9 @@ class LargeGroupTest {
         measurePhase("commits and heartbeats", () -> {
             group.members.forEach(member -> fixture.simulation.scheduleMs(
                     fixture.simulation.getRandom().nextInt(5_000), () -> member.commitEveryMs(5_000)));
-            fixture.simulation.runForMs(31_000);
+            fixture.simulation.runForMs(5_000L * COMMIT_COUNT + 1_000);
         });
-        assertThat(group.commitCount).isGreaterThanOrEqualTo(6L * MEMBER_COUNT);
+        assertThat(group.commitCount).isGreaterThanOrEqualTo((long) COMMIT_COUNT * MEMBER_COUNT);
 
         measurePhase("load of " + fixture.log.getSizeBytes() + " bytes", () -> {
             fixture.failOver();

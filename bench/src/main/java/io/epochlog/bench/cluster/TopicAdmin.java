@@ -1,17 +1,15 @@
 package io.epochlog.bench.cluster;
 
-import java.util.BitSet;
-import java.util.Set;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.clients.admin.TopicDescription;
 import io.epochlog.bench.BenchException;
 import io.epochlog.bench.client.ClientProperties;
 import io.epochlog.bench.client.RunNames;
 import io.epochlog.bench.workload.Workload;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -24,8 +22,10 @@ import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
@@ -116,7 +116,8 @@ public final class TopicAdmin implements AutoCloseable {
                 await("describe the topics", admin.describeTopics(topicNames).allTopicNames(), OPERATION_TIMEOUT);
         BitSet partitionIndexes = new BitSet();
         for (int index = 0; index < topology.partitionCount(); index++) {
-            List<Node> replicas = Objects.requireNonNull(descriptions.get(topicNames.get(topology.getTopicIndex(index))))
+            List<Node> replicas = Objects.requireNonNull(
+                            descriptions.get(topicNames.get(topology.getTopicIndex(index))))
                     .partitions()
                     .get(topology.getIndexInTopic(index))
                     .replicas();
@@ -126,7 +127,9 @@ public final class TopicAdmin implements AutoCloseable {
     }
 
     private List<String> listTopicNames() {
-        return IntStream.range(0, workload.topology().topicCount()).mapToObj(names::getTopicName).toList();
+        return IntStream.range(0, workload.topology().topicCount())
+                .mapToObj(names::getTopicName)
+                .toList();
     }
 
     /** Deletes the topics, and those groups that are empty; a group's offsets are deleted with the topics anyway. */

@@ -1,8 +1,8 @@
 package io.epochlog.bench.measure;
 
-import java.util.BitSet;
 import io.epochlog.bench.workload.RecordIdentity;
 import io.epochlog.bench.workload.Workload;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -96,7 +96,7 @@ public final class RunStatistics {
         return new Measurements(
                 clientDescription,
                 endToEnd.encode(),
- unaffected.encode(),
+                unaffected.encode(),
                 acknowledgement.encode(),
                 sendDelay.encode(),
                 stalls.getLongestStallsUs(),

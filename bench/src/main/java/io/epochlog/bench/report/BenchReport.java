@@ -58,7 +58,7 @@ public record BenchReport(
             String description,
             double longestStallMs,
             @Nullable Double recoverySeconds,
- @Nullable Double unaffectedP99Ms) {}
+            @Nullable Double unaffectedP99Ms) {}
 
     /** How fast the replay group read the records that existed when it started. */
     public record ReplayResult(double backlogMegabytes, double seconds, double megabytesPerSecondPerBroker) {}

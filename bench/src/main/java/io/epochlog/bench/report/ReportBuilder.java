@@ -1,7 +1,7 @@
 package io.epochlog.bench.report;
 
-import io.epochlog.bench.measure.LatencySummary;
 import io.epochlog.bench.measure.LatencySeries;
+import io.epochlog.bench.measure.LatencySummary;
 import io.epochlog.bench.measure.Measurements;
 import io.epochlog.bench.measure.ProcessUsage;
 import io.epochlog.bench.verify.Verification;

@@ -56,7 +56,8 @@ public final class TextReport {
                             : String.format(Locale.ROOT, "p99 recovered after %.1f s", fault.recoverySeconds()),
                     fault.unaffectedP99Ms() == null
                             ? ""
-                            : String.format(Locale.ROOT, ", p99 of unaffected partitions %,.1f ms", fault.unaffectedP99Ms()));
+                            : String.format(
+                                    Locale.ROOT, ", p99 of unaffected partitions %,.1f ms", fault.unaffectedP99Ms()));
         }
         BenchReport.ReplayResult replay = report.replay();
         if (replay != null) {
