@@ -1,20 +1,20 @@
 package io.epochlog.controller;
 
-import java.util.ArrayList;
-import io.epochlog.metadata.LineageEntry;
-import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.PartitionState;
-import io.epochlog.controller.state.ControllerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.protocol.RecordList;
+import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.testkit.InMemoryMetrics;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -95,13 +95,16 @@ class ScaleTest {
         }
         measureStep("start the last epoch of all partitions", () -> startEpochs(state, epochCount));
 
-        ByteBuffer snapshot = measureStep("encode snapshot", () -> state.createSnapshot().encodeEntry());
+        ByteBuffer snapshot =
+                measureStep("encode snapshot", () -> state.createSnapshot().encodeEntry());
         System.out.println("snapshot after " + epochCount + " epochs: " + snapshot.remaining() + " bytes");
         ControllerState restored = measureStep("restore snapshot", () -> ControllerState.restoreFrom(snapshot));
         assertThat((long) snapshot.remaining() - initialBytes)
                 .isLessThan((40L + 8L * epochCount) * BROKER_COUNT * PARTITIONS_PER_BROKER);
-        PartitionId partitionId = state.getPartitionIndex().getLoad(0).partitions().getLast();
-        assertThat(restored.getLineage(partitionId).listAncestry(epochCount, Integer.MAX_VALUE)).hasSize(epochCount);
+        PartitionId partitionId =
+                state.getPartitionIndex().getLoad(0).partitions().getLast();
+        assertThat(restored.getLineage(partitionId).listAncestry(epochCount, Integer.MAX_VALUE))
+                .hasSize(epochCount);
     }
 
     /** Each epoch holds a million records. Returns the number of partitions. */
@@ -112,7 +115,8 @@ class ScaleTest {
             if (record instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState old)) {
                 records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
                         partitionId,
-                        new PartitionState(old.replicas(), List.of(), old.leader(), epoch, epoch, old.isr(), start, -1, -1))));
+                        new PartitionState(
+                                old.replicas(), List.of(), old.leader(), epoch, epoch, old.isr(), start, -1, -1))));
             }
         }
         state.replayRecords(epoch, records);
