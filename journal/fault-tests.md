@@ -27,7 +27,7 @@ The network tests and F2 need root. The librdkafka test needs `EPOCHLOG_TEST_PYT
 ## Longest stalls
 
 Java clients with `request.timeout.ms` and `socket.connection.setup.timeout.ms` at 2,000. Each figure is one run on a
-32-core machine that other jobs were saturating (load average 130 to 1,200).
+32-core machine that other jobs were saturating (load average 45 to 1,200).
 
 | Fault | Stall in ms |
 |---|---|
@@ -42,6 +42,7 @@ Java clients with `request.timeout.ms` and `socket.connection.setup.timeout.ms` 
 | F2, all four changes | 1,324 |
 | SIGKILL of a broker with SIGKILL, SIGSTOP or isolation of the active controller | 1,481; 1,454; 3,573 |
 | SIGKILL of all controllers; their restart | 229; 225 |
+| End of an outage: two brokers down; old disk first; `declare-lost` | 241; 1,353; 2,175 |
 | Offset commits: SIGKILL of the coordinator; SIGSTOP | 286; 2,148 |
 | librdkafka 2.14.1, SIGKILL then SIGSTOP: classic group; KIP-848 group | 3,263; 3,377 |
 
@@ -53,8 +54,8 @@ a restart with an empty disk 5.3 s, and the end of a 40 to 55 s outage 8 s, twic
 
 The nodes logged event loop stalls of up to 5.5 s in those runs. Each node has its own session, and so its own scheduler
 autogroup, while the test's JVM shares one with its parent's other jobs. `RunQueueDelay` was added to measure that: in a
-repeat, one client thread waited 64 s for a core during the rolling restart. The first three steps had stalls of 1.5 s
-or less in other runs. Starvation is therefore the likely cause, but that is not proven for each case. The limit was not
+repeat, one client thread waited 64 s for a core during the rolling restart. Each of these steps took about 1.5 s
+or less in another run. Starvation is therefore the likely cause, but that is not proven for each case. The limit was not
 changed.
 
 ## Findings
