@@ -1,5 +1,6 @@
 package io.epochlog.server.client;
 
+import java.util.ArrayList;
 import io.epochlog.kafka.ResponseFrame;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The network side of a client connection, confined to its {@link ClientLoop}. A read only queues requests; they are
- * decoded in low-priority turns, which connections take in rotation. Reading stops while the queue is long, and turns
+ * decoded, and responses written, in low-priority turns, which connections take in rotation. Reading stops while the queue is long, and turns
  * stop while the session is paused or the client does not take its responses.
  *
  * <p>Invariant: {@code accountedBytes} is this socket's part of the loop's buffered bytes, and 0 once closed.
@@ -41,6 +42,10 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     private final RequestFramer framer;
     private final Queue<ByteBuffer> requests = new ArrayDeque<>();
     private final Runnable turnTask = this::dispatchRequests;
+    private final List<ResponseFrame> responses = new ArrayList<>(2);
+    private final Runnable writeTask = this::writeResponses;
+    private int responseBytes;
+    private boolean fetching;
     private long queuedBytes;
     private long unsentBytes;
     private long accountedBytes;
@@ -104,21 +109,36 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         updateFlowControl();
     }
 
-    /** Serializes {@code responses} into one buffer, and writes it with one system call. */
-    void writeResponses(List<ResponseFrame> responses, int totalBytes) {
+    /** Queues responses for a later turn: writing all that one commit releases would delay the next commit. */
+    void queueResponses(List<ResponseFrame> newResponses, int sizeBytes) {
         if (closed) {
             return;
         }
+        if (responses.isEmpty()) {
+            requestTurn(writeTask, fetching);
+        }
+        if (unsentBytes == 0) {
+            outputProgressMs = loop.getMonotonicMs();
+        }
+        responses.addAll(newResponses);
+        responseBytes = Math.addExact(responseBytes, sizeBytes);
+        unsentBytes += sizeBytes;
+    }
+
+    /** Serializes the queued responses into one buffer, and writes it with one system call. */
+    private void writeResponses() {
+        if (closed) {
+            return;
+        }
+        int totalBytes = responseBytes;
         ByteBuf output = channel.alloc().directBuffer(totalBytes, totalBytes);
         ByteBuffer target = output.internalNioBuffer(0, totalBytes).slice();
         for (ResponseFrame response : responses) {
             response.writeTo(target);
         }
         Invariants.checkState(!target.hasRemaining(), "responses are shorter than their sizeBytes=%d", totalBytes);
-        if (unsentBytes == 0) {
-            outputProgressMs = loop.getMonotonicMs();
-        }
-        unsentBytes += totalBytes;
+        responses.clear();
+        responseBytes = 0;
         ChannelFuture write = channel.writeAndFlush(output.writerIndex(totalBytes));
         if (write.isDone()) {
             handleWriteEnd(totalBytes);
@@ -143,6 +163,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         closing = true;
         closed = true;
         requests.clear();
+        responses.clear();
         framer.discardIncompleteRequest();
         owner.addBufferedBytes(-accountedBytes);
         accountedBytes = 0;
@@ -215,6 +236,15 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         owner.runOnStateLoop(task);
     }
 
+    /** A Fetch that waits returns more records, whereas any other request that waits only adds latency. */
+    private void requestTurn(Runnable task, boolean forFetch) {
+        if (forFetch) {
+            loop.executeAtLowestPriority(task);
+        } else {
+            loop.executeAtLowPriority(task);
+        }
+    }
+
     private static boolean isFetch(ByteBuffer request) {
         return request.limit() >= Short.BYTES && request.getShort(0) == FETCH_API_KEY;
     }
@@ -246,12 +276,8 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         accountedBytes = heldBytes;
         if (!turnRequested && canDispatch()) {
             turnRequested = true;
-            // A Fetch that waits returns more records, whereas any other request that waits only adds latency.
-            if (isFetch(requests.element())) {
-                loop.executeAtLowestPriority(turnTask);
-            } else {
-                loop.executeAtLowPriority(turnTask);
-            }
+            fetching = isFetch(requests.element());
+            requestTurn(turnTask, fetching);
         }
         if (disconnected && requests.isEmpty()) {
             loop.execute(this::closeNow);

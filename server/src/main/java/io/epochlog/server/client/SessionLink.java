@@ -124,6 +124,6 @@ final class SessionLink implements ClientConnection {
         int batchBytes = responseBytes;
         responses = new ArrayList<>(2);
         responseBytes = 0;
-        clientLoop.runOnNetworkLoop(() -> socket.writeResponses(batch, batchBytes));
+        clientLoop.runOnNetworkLoop(() -> socket.queueResponses(batch, batchBytes));
     }
 }

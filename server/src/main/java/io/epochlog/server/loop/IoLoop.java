@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  *
  * <ol>
  *   <li>socket events: peer messages are handled, client requests are only queued;
- *   <li>timers and tasks;
+ *   <li>timers and tasks, then their flushes;
  *   <li>low-priority tasks (client requests), lowest-priority tasks (Fetch requests), then the tasks that those submitted;
  *   <li>flushes, so that all output of the iteration to one socket shares a system call.
  * </ol>
@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * few budgets plus one read per ready socket.
  */
 public final class IoLoop extends ThreadLoop {
-    private static final long PHASE_BUDGET_NANOS = 1_000_000;
+    private static final long PHASE_BUDGET_NANOS = 500_000;
     private static final long NO_WAIT_LIMIT = 0;
 
     private final NettyLoop nettyLoop;
@@ -89,18 +89,23 @@ public final class IoLoop extends ThreadLoop {
             if (nettyLoop.isShuttingDown()) {
                 continue;
             }
+            runFlushTasks();
             if (!nettyLoop.canBlock()) {
                 runWithinBudget(nettyLoop.lowPriorityTasks);
                 runWithinBudget(nettyLoop.lowestPriorityTasks);
                 nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
             }
-            for (Runnable task = nettyLoop.flushTasks.poll(); task != null; task = nettyLoop.flushTasks.poll()) {
-                task.run();
-            }
+            runFlushTasks();
             long sleepNanos = pacer.computeSleepNanos(getMonotonicNanos(), eventCount);
             if (sleepNanos > 0 && nettyLoop.canBlock()) {
                 LockSupport.parkNanos(sleepNanos);
             }
+        }
+    }
+
+    private void runFlushTasks() {
+        for (Runnable task = nettyLoop.flushTasks.poll(); task != null; task = nettyLoop.flushTasks.poll()) {
+            task.run();
         }
     }
 
