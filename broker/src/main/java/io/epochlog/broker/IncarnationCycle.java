@@ -5,7 +5,6 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.storage.LogStore;
-import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.StorageListener;
 import java.util.Objects;
 import java.util.UUID;
@@ -30,8 +29,6 @@ final class IncarnationCycle implements StorageListener {
         this.controller = controller;
         this.replicas = replicas;
     }
-
-    
 
     @Override
     public void handleDamage() {

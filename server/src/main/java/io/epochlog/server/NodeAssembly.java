@@ -1,6 +1,5 @@
 package io.epochlog.server;
 
-import io.epochlog.server.loop.WorkerThreads;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -18,7 +17,7 @@ import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.disk.FileDisk;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
-import io.epochlog.server.loop.ThreadLoop;
+import io.epochlog.server.loop.WorkerThreads;
 import io.epochlog.server.monitoring.MonitoringServer;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import io.epochlog.server.monitoring.StallMonitor;

@@ -1,6 +1,5 @@
 package io.epochlog.server.client;
 
-import java.util.ArrayList;
 import io.epochlog.kafka.ResponseFrame;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -14,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.slf4j.Logger;

@@ -1,10 +1,10 @@
 package io.epochlog.server.disk;
 
-import io.epochlog.server.os.Linux;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.server.os.Linux;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,9 +2,8 @@ package io.epochlog.server.loop;
 
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
-import java.util.function.Consumer;
-
 import io.epochlog.server.os.Linux;
+import java.util.function.Consumer;
 
 /** Starts a node's threads that have no sockets. */
 public record WorkerThreads(Consumer<Throwable> failureHandler) implements NodeRuntime.ThreadSource {

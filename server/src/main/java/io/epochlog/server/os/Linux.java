@@ -1,13 +1,12 @@
 package io.epochlog.server.os;
 
-import java.nio.ByteBuffer;
-
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 
 /** The C library calls that the JDK has no API for. Both are hints, so their error results are ignored. */
 @SuppressWarnings("restricted")
@@ -39,7 +38,9 @@ public final class Linux {
             throw new OutOfMemoryError("cannot allocate sizeBytes=" + sizeBytes);
         }
         invokeFunction(MADVISE, address, (long) sizeBytes, MADV_HUGEPAGE);
-        return address.reinterpret(sizeBytes, Arena.ofAuto(), memory -> invokeFunction(FREE, memory)).fill((byte) 0).asByteBuffer();
+        return address.reinterpret(sizeBytes, Arena.ofAuto(), memory -> invokeFunction(FREE, memory))
+                .fill((byte) 0)
+                .asByteBuffer();
     }
 
     private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
