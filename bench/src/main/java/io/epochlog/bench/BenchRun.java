@@ -39,13 +39,14 @@ public final class BenchRun {
 
     /** {@code progress} receives lines for the user, from several threads. */
     public BenchRun(Workload workload, BenchOptions options, Consumer<String> progress) {
-        this.workload = workload;
+        LocalCluster cluster = options.cluster();
+        this.workload = cluster == null ? workload : workload.withClientDefaults(cluster.getClientSettings());
         this.options = options;
         this.progress = progress;
         Shard shard = options.shard();
         String runId =
                 Long.toString((shard == null ? Instant.now() : shard.startTime()).toEpochMilli(), Character.MAX_RADIX);
-        context = RunContext.create(workload, options.bootstrapServers(), runId, shard != null);
+        context = RunContext.create(this.workload, options.bootstrapServers(), runId, shard != null);
         resources = new ResourceSampler(options.cluster());
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.launcher.ClusterSecurity;
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.JvmShutdown;
 import io.epochlog.launcher.LocalCluster;
@@ -68,6 +69,12 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Nullable
     List<String> jvmOptions;
 
+    @Option(
+            names = "--secure",
+            description =
+                    "Use TLS, authentication and ACLs, with generated certificates. Clients use DIR/client.properties.")
+    boolean isSecure;
+
     @Option(names = "--detach", description = "Return once the cluster accepts writes, and leave it running.")
     boolean isDetached;
 
@@ -85,6 +92,10 @@ final class ClusterStartCommand implements Callable<Integer> {
                 "Cluster is running with %d brokers and %d controllers.%n",
                 cluster.getBrokers().size(), cluster.getControllers().size());
         output.println("Bootstrap servers: " + cluster.getBootstrapServers());
+        if (ClusterSecurity.isSecure(cluster.getSpec())) {
+            output.println(
+                    "Connect with: --command-config " + cluster.getSecurity().getClientConfigFile());
+        }
         output.println("Data, configuration and logs: " + root);
         output.println(
                 isDetached
@@ -101,6 +112,7 @@ final class ClusterStartCommand implements Callable<Integer> {
                 .withControllerCount(Objects.requireNonNullElse(controllerCount, stored.controllerCount()))
                 .withBasePort(Objects.requireNonNullElse(basePort, stored.basePort()))
                 .withJvmOptions(Objects.requireNonNullElse(jvmOptions, stored.jvmOptions()))
+                .withSettings(isSecure ? ClusterSecurity.createSettings() : Map.of())
                 .withSettings(settings);
         if (brokerCpus == null) {
             return spec;

@@ -149,6 +149,8 @@ final class ActiveController {
             case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(batch, delete.topicId());
             case ControllerRequest.AddPartitions add -> topics.addPartitions(batch, add);
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(batch, alter);
+            case ControllerRequest.AlterAcls alter -> SecurityOperations.alterAcls(batch, alter);
+            case ControllerRequest.AlterUser alter -> SecurityOperations.alterUser(batch, alter);
             case ControllerRequest.AllocateProducerIds _ -> reply = allocateProducerIds(batch);
             case ControllerRequest.GetLineage get -> reply = getLineage(batch, get);
             case ControllerRequest.DeclareLost declare -> membership.declareLost(batch, declare.broker());

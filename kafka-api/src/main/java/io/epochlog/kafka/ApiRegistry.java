@@ -1,10 +1,12 @@
 package io.epochlog.kafka;
 
 import io.epochlog.kafka.operator.OperatorProtocol;
+import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -14,14 +16,31 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Readable;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
-/** The served APIs, and therefore the advertised ones. Filled before the first session, then read by all threads. */
+/** The served APIs, and therefore the advertised ones. Every request passes through {@link #decodeFrame}, which applies the entry limit and the {@link AccessGate}. Filled before the first session, then read by all threads. */
 final class ApiRegistry {
+    /** A smaller frame cannot decode to much memory, so its entries are not counted. */
+    private static final int MIN_COUNTED_FRAME_BYTES = 16 * 1024;
+    /** The size of a partition ID, the element of the operator protocol's lists. */
+    private static final int OPERATOR_ENTRY_BYTES = 20;
+
     private final Map<Short, Api> apisByKey = new TreeMap<>();
     private final List<ApiKeys> advertisedKeys = new ArrayList<>();
+    private final AccessRules rules = new AccessRules();
+    private final int maxEntryCount;
+    private final @Nullable AccessGate gate;
+    private @Nullable BiConsumer<Exchange, byte[]> rawTokenHandler;
+
+    ApiRegistry(BrokerContext context) {
+        maxEntryCount = context.settings().maxRequestEntries();
+        gate = context.settings().security().authenticationRequired() ? new AccessGate(context, rules) : null;
+    }
 
     /** Serves every stable version of {@code apiKey} that the codec knows. */
     void registerDecoder(ApiKeys apiKey, StartMode startMode, RequestDecoder decoder) {
+        Invariants.checkState(rules.hasRule(apiKey), "apiKey=%s has no entry in AccessRules", apiKey);
         apisByKey.put(
                 apiKey.id,
                 new Api(apiKey.name, apiKey.oldestVersion(), apiKey.latestVersion(false), startMode, decoder));
@@ -46,6 +65,10 @@ final class ApiRegistry {
                 new Api("Operator", OperatorProtocol.VERSION, OperatorProtocol.VERSION, StartMode.SERIAL, decoder));
     }
 
+    void registerRawTokenHandler(BiConsumer<Exchange, byte[]> handler) {
+        rawTokenHandler = handler;
+    }
+
     List<ApiKeys> getAdvertisedKeys() {
         return advertisedKeys;
     }
@@ -53,6 +76,15 @@ final class ApiRegistry {
     /** Decodes a frame, or throws a runtime exception that says why it cannot be answered. */
     Exchange decodeFrame(Session session, ByteBuffer frame) {
         int sizeBytes = frame.remaining();
+        if (gate != null && session.getAuthentication().isRawTokenExpected()) {
+            byte[] token = Utils.toArray(frame);
+            return new Exchange(
+                    session,
+                    new RequestHeaderData(),
+                    sizeBytes,
+                    StartMode.SERIAL,
+                    exchange -> Objects.requireNonNull(rawTokenHandler).accept(exchange, token));
+        }
         if (sizeBytes < 2 * Short.BYTES + Integer.BYTES) {
             throw new InvalidRequestException("a frame of sizeBytes=" + sizeBytes + " cannot hold a request header");
         }
@@ -67,6 +99,9 @@ final class ApiRegistry {
             short headerVersion = apiKey == OperatorProtocol.API_KEY
                     ? OperatorProtocol.REQUEST_HEADER_VERSION
                     : ApiKeys.forId(apiKey).requestHeaderVersion(version);
+            if (sizeBytes >= MIN_COUNTED_FRAME_BYTES) {
+                sizeBytes += EntryCounter.ENTRY_HEAP_BYTES * countEntries(frame.duplicate(), headerVersion);
+            }
             header = new RequestHeaderData(new ByteBufferAccessor(frame), headerVersion);
         } else if (apiKey == ApiKeys.API_VERSIONS.id) {
             // Version negotiation: of a future version, only the fixed start of the header can be parsed.
@@ -79,7 +114,24 @@ final class ApiRegistry {
                     + " is outside the supported versions " + api.minVersion() + " to " + api.maxVersion());
         }
         return new Exchange(
-                session, header, sizeBytes, api.startMode(), api.decoder().decodeBody(header, frame));
+                session,
+                header,
+                sizeBytes,
+                api.startMode(),
+                gate == null
+                        ? api.decoder().decodeBody(header, frame)
+                        : gate.decodeAuthorized(session, header, frame, api.decoder()));
+    }
+
+    private int countEntries(ByteBuffer frame, short headerVersion) {
+        EntryCounter counter = new EntryCounter(frame, maxEntryCount);
+        RequestHeaderData header = new RequestHeaderData(counter, headerVersion);
+        if (header.requestApiKey() == OperatorProtocol.API_KEY) {
+            counter.addEntries(frame.remaining() / OPERATOR_ENTRY_BYTES);
+        } else {
+            ApiKeys.forId(header.requestApiKey()).messageType.newRequest().read(counter, header.requestApiVersion());
+        }
+        return counter.getEntryCount();
     }
 
     private record Api(String name, short minVersion, short maxVersion, StartMode startMode, RequestDecoder decoder) {}

@@ -1,10 +1,16 @@
 package io.epochlog.kafka;
 
 import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
 
 /** The transport of one Kafka client. Called on the state thread. */
 public interface ClientConnection {
     InetAddress getClientAddress();
+
+    /** Returns the subject of the client's verified certificate, if any. Also called on the network thread. */
+    default @Nullable String getCertificateSubject() {
+        return null;
+    }
 
     /** Queues a response. Responses that are queued during one task of the state thread share a socket write. */
     void send(ResponseFrame response);

@@ -12,6 +12,11 @@ public interface ClientSession {
      */
     Runnable decodeRequest(ByteBuffer frame);
 
+    /** Returns false while the client still has to authenticate. Any thread may call this. */
+    default boolean isAuthenticated() {
+        return true;
+    }
+
     /** Called on the state thread when the client stops or resumes taking responses; none is built meanwhile. */
     void handleWritabilityChange(boolean writable);
 

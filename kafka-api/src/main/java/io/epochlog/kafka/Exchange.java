@@ -20,6 +20,7 @@ final class Exchange implements Runnable {
     private final StartMode startMode;
     private @Nullable Consumer<Exchange> handler;
     private @Nullable Runnable wakeUpTask;
+    private @Nullable Consumer<ApiMessage> responseEditor;
     private @Nullable ResponseFrame response;
     private boolean completed;
 
@@ -91,11 +92,19 @@ final class Exchange implements Runnable {
         }
     }
 
+    /** Sets what changes the handler's response before it is sent. */
+    void setResponseEditor(Consumer<ApiMessage> editor) {
+        responseEditor = editor;
+    }
+
     void sendResponse(ApiMessage message) {
         sendResponse(message, getVersion());
     }
 
     void sendResponse(ApiMessage message, short version) {
+        if (responseEditor != null) {
+            responseEditor.accept(message);
+        }
         ResponseFrame frame = null;
         try {
             frame = new MessageFrame(header.correlationId(), message, version);
@@ -115,7 +124,7 @@ final class Exchange implements Runnable {
         completeWith(null);
     }
 
-    private void completeWith(@Nullable ResponseFrame frame) {
+    void completeWith(@Nullable ResponseFrame frame) {
         Invariants.checkState(!completed, "a request was completed twice");
         completed = true;
         wakeUpTask = null;

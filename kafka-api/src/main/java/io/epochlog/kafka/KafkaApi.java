@@ -5,17 +5,26 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -25,7 +34,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class KafkaApi {
     private final BrokerContext context;
     private final SessionRegistry sessions;
-    private final ApiRegistry apis = new ApiRegistry();
+    private final ApiRegistry apis;
 
     public KafkaApi(
             NodeRuntime runtime,
@@ -43,7 +52,9 @@ public final class KafkaApi {
                 new LeaderResolver(controller, replicas),
                 new DiskReadLimiter(settings.maxColdReadBytes()),
                 new RefusalLog(runtime));
-        sessions = new SessionRegistry(runtime, settings, replicas);
+        sessions = new SessionRegistry(runtime, settings, replicas, context.refusals());
+        apis = new ApiRegistry(context);
+        registerSecurityApis();
         registerDataApis();
         registerAdminApis();
         GroupHandler groupHandler = new GroupHandler(groups, context.refusals());
@@ -57,6 +68,40 @@ public final class KafkaApi {
     /** Safe to call on a network thread. */
     public ClientSession openSession(ClientConnection connection) {
         return new Session(context, sessions, apis, connection);
+    }
+
+    private void registerSecurityApis() {
+        SaslHandler sasl = new SaslHandler(context);
+        apis.registerHandler(
+                ApiKeys.SASL_HANDSHAKE, StartMode.SERIAL, SaslHandshakeRequestData::new, sasl::handleHandshake);
+        apis.registerHandler(
+                ApiKeys.SASL_AUTHENTICATE,
+                StartMode.SERIAL,
+                SaslAuthenticateRequestData::new,
+                sasl::handleAuthenticate);
+        apis.registerRawTokenHandler(sasl::handleRawToken);
+        AclHandler acls = new AclHandler(context);
+        apis.registerHandler(ApiKeys.CREATE_ACLS, StartMode.SERIAL, CreateAclsRequestData::new, acls::handleCreateAcls);
+        apis.registerHandler(
+                ApiKeys.DESCRIBE_ACLS, StartMode.SERIAL, DescribeAclsRequestData::new, acls::handleDescribeAcls);
+        apis.registerHandler(ApiKeys.DELETE_ACLS, StartMode.SERIAL, DeleteAclsRequestData::new, acls::handleDeleteAcls);
+        UserHandler users = new UserHandler(context);
+        apis.registerHandler(
+                ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
+                StartMode.SERIAL,
+                AlterUserScramCredentialsRequestData::new,
+                users::handleAlterUsers);
+        apis.registerHandler(
+                ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
+                StartMode.SERIAL,
+                DescribeUserScramCredentialsRequestData::new,
+                users::handleDescribeUsers);
+        // kafka-configs lists quotas before users. There are none.
+        apis.registerHandler(
+                ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+                StartMode.SERIAL,
+                DescribeClientQuotasRequestData::new,
+                (exchange, _) -> exchange.sendResponse(new DescribeClientQuotasResponseData().setErrorMessage(null)));
     }
 
     private void registerDataApis() {

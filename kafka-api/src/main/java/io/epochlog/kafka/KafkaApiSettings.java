@@ -18,6 +18,7 @@ import java.util.TreeMap;
  * @param fullPacingFetchRate Fetch responses per second at which the interval reaches {@code maxFetchPacingMs}
  * @param controllerTimeoutMs how long a request without a timeout of its own waits for the controller
  * @param brokerConfig what DescribeConfigs shows for this broker; it must hold no secret
+ * @param maxRequestEntries the most partitions, topics, groups and other array elements in one request
  */
 public record KafkaApiSettings(
         int maxRequestBytes,
@@ -30,11 +31,25 @@ public record KafkaApiSettings(
         int maxFetchPacingMs,
         int fullPacingFetchRate,
         long controllerTimeoutMs,
-        Map<String, String> brokerConfig) {
+        Map<String, String> brokerConfig,
+        int maxRequestEntries,
+        SecuritySettings security) {
     private static final int MIB = 1 << 20;
 
     public static final KafkaApiSettings DEFAULTS = new KafkaApiSettings(
-            16 * MIB, 64 * MIB, 64, 16 * MIB, 64 * MIB, 8 * MIB, 32 * MIB, 36, 18_000, 5_000, Map.of());
+            16 * MIB,
+            64 * MIB,
+            64,
+            16 * MIB,
+            64 * MIB,
+            8 * MIB,
+            32 * MIB,
+            36,
+            18_000,
+            5_000,
+            Map.of(),
+            50_000,
+            SecuritySettings.DISABLED);
 
     public KafkaApiSettings {
         brokerConfig = Collections.unmodifiableSortedMap(new TreeMap<>(brokerConfig));
@@ -52,7 +67,26 @@ public record KafkaApiSettings(
                 maxFetchPacingMs,
                 fullPacingFetchRate,
                 controllerTimeoutMs,
-                config);
+                config,
+                maxRequestEntries,
+                security);
+    }
+
+    public KafkaApiSettings withSecurity(SecuritySettings newSecurity) {
+        return new KafkaApiSettings(
+                maxRequestBytes,
+                maxDecompressedBytes,
+                maxConnectionRequests,
+                maxConnectionBytes,
+                maxBrokerRequestBytes,
+                maxFetchBytes,
+                maxColdReadBytes,
+                maxFetchPacingMs,
+                fullPacingFetchRate,
+                controllerTimeoutMs,
+                brokerConfig,
+                maxRequestEntries,
+                newSecurity);
     }
 
     public KafkaApiSettings withMaxFetchPacingMs(int pacingMs) {
@@ -67,6 +101,8 @@ public record KafkaApiSettings(
                 pacingMs,
                 fullPacingFetchRate,
                 controllerTimeoutMs,
-                brokerConfig);
+                brokerConfig,
+                maxRequestEntries,
+                security);
     }
 }

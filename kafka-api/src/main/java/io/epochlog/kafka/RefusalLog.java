@@ -20,6 +20,12 @@ final class RefusalLog {
         BAD_REQUEST("kafka_bad_requests_total", "Malformed or unsupported requests that closed a connection"),
         INVALID_BATCH("kafka_invalid_batches_total", "Produced batches that failed validation"),
         MISSING_IDEMPOTENCE("kafka_non_idempotent_batches_total", "Batches refused for lacking a producer ID"),
+        AUTHENTICATION(
+                "kafka_authentication_failures_total", "Connections closed for failed or missing authentication"),
+        AUTHORIZATION("kafka_authorization_failures_total", "Requests that were denied in whole or in part"),
+        MEMORY(
+                "kafka_memory_limit_closes_total",
+                "Connections closed because unanswered requests held too much memory"),
         TRANSACTION("kafka_transactional_requests_total", "Refused attempts to use transactions");
 
         private final String metricName;

@@ -17,6 +17,7 @@ final class Session implements ClientSession {
     private final SessionRegistry registry;
     private final ApiRegistry apis;
     private final ClientConnection connection;
+    private final Authentication authentication;
     private final ConsumerState consumerState = new ConsumerState();
     /** Requests that have started and are not answered. All of them precede {@code waitingExchanges}. */
     private final ArrayDeque<Exchange> startedExchanges = new ArrayDeque<>();
@@ -35,6 +36,7 @@ final class Session implements ClientSession {
         this.registry = registry;
         this.apis = apis;
         this.connection = connection;
+        authentication = new Authentication(connection);
     }
 
     @Override
@@ -46,6 +48,11 @@ final class Session implements ClientSession {
             return new Exchange(
                     this, new RequestHeaderData(), 0, StartMode.SERIAL, _ -> closeForBadRequest(e.toString()));
         }
+    }
+
+    @Override
+    public boolean isAuthenticated() {
+        return !context.settings().security().authenticationRequired() || authentication.findPrincipal() != null;
     }
 
     @Override
@@ -61,6 +68,14 @@ final class Session implements ClientSession {
 
     InetAddress getClientAddress() {
         return connection.getClientAddress();
+    }
+
+    Authentication getAuthentication() {
+        return authentication;
+    }
+
+    long getUnansweredBytes() {
+        return unansweredBytes;
     }
 
     ConsumerState getConsumerState() {
@@ -88,7 +103,7 @@ final class Session implements ClientSession {
             registered = true;
             registry.addSession(this);
         }
-        unansweredBytes += exchange.getSizeBytes();
+        addUnansweredBytes(exchange.getSizeBytes());
         waitingExchanges.addLast(exchange);
         if (!exchange.isFetch() && !startedExchanges.isEmpty()) {
             // After a failover, a consumer's Metadata or OffsetForLeaderEpoch must not wait out its own long poll.
@@ -96,6 +111,7 @@ final class Session implements ClientSession {
         }
         startWaitingExchanges();
         updateReadingPaused();
+        registry.enforceMemoryLimit();
     }
 
     /** Returns whether a request other than Fetch waits for the answer to the oldest one. */
@@ -108,7 +124,7 @@ final class Session implements ClientSession {
         long sentBytes = 0;
         while (!startedExchanges.isEmpty() && startedExchanges.getFirst().isCompleted()) {
             Exchange exchange = startedExchanges.removeFirst();
-            unansweredBytes -= exchange.getSizeBytes();
+            addUnansweredBytes(-exchange.getSizeBytes());
             ResponseFrame response = exchange.getResponse();
             if (response != null) {
                 sentBytes += response.getSizeBytes();
@@ -153,6 +169,11 @@ final class Session implements ClientSession {
         }
     }
 
+    private void addUnansweredBytes(long deltaBytes) {
+        unansweredBytes += deltaBytes;
+        registry.addUnansweredBytes(deltaBytes);
+    }
+
     private void startWaitingExchanges() {
         while (!startScheduled && !waitingExchanges.isEmpty() && canStart(waitingExchanges.getFirst())) {
             Exchange exchange = waitingExchanges.removeFirst();
@@ -167,6 +188,7 @@ final class Session implements ClientSession {
 
     private void releaseState() {
         closed = true;
+        addUnansweredBytes(-unansweredBytes);
         registry.removeSession(this);
         Exchange oldestExchange = startedExchanges.peekFirst();
         startedExchanges.clear();

@@ -3,6 +3,8 @@ package io.epochlog.kafka;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,20 +12,27 @@ import java.util.Set;
 /** The limits that apply to all connections of a broker together. Confined to the state thread. */
 final class SessionRegistry {
     private static final long AVAILABILITY_CHECK_INTERVAL_MS = 100;
+    /** How many connections may be at their own limit while producers are at theirs. */
+    private static final int FULL_CONNECTION_COUNT = 4;
 
     private final LocalReplicas replicas;
     private final long maxProduceBytes;
+    private final long maxUnansweredBytes;
+    private final RefusalLog refusals;
     private final Metrics.Counter producerPauses;
     private final Metrics.Counter unavailableCloses;
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Session> producers = new LinkedHashSet<>();
     private long produceBytes;
+    private long unansweredBytes;
     private boolean producersPaused;
     private boolean isolated;
 
-    SessionRegistry(NodeRuntime runtime, KafkaApiSettings settings, LocalReplicas replicas) {
+    SessionRegistry(NodeRuntime runtime, KafkaApiSettings settings, LocalReplicas replicas, RefusalLog refusals) {
+        this.refusals = refusals;
         this.replicas = replicas;
         maxProduceBytes = settings.maxBrokerRequestBytes();
+        maxUnansweredBytes = maxProduceBytes + FULL_CONNECTION_COUNT * (long) settings.maxConnectionBytes();
         Metrics metrics = runtime.metrics();
         producerPauses = metrics.createCounter(
                 "kafka_producer_pauses_total", "Times that all producers were paused to bound memory");
@@ -64,6 +73,25 @@ final class SessionRegistry {
             producersPaused = paused;
             producerPauses.add(paused ? 1 : 0);
             producers.forEach(Session::updateReadingPaused);
+        }
+    }
+
+    void addUnansweredBytes(long deltaBytes) {
+        unansweredBytes += deltaBytes;
+    }
+
+    /** Requests can wait for minutes behind a long poll or a JoinGroup. Over the limit, the largest holder is closed. */
+    void enforceMemoryLimit() {
+        while (unansweredBytes > maxUnansweredBytes) {
+            Session largest = Collections.max(sessions, Comparator.comparingLong(Session::getUnansweredBytes));
+            refusals.recordRefusal(
+                    RefusalLog.Kind.MEMORY,
+                    () -> "closing the connection from %s, which holds %d bytes: unanswered requests exceed %d bytes"
+                            .formatted(
+                                    largest.getClientAddress().getHostAddress(),
+                                    largest.getUnansweredBytes(),
+                                    maxUnansweredBytes));
+            largest.closeConnection();
         }
     }
 

@@ -34,8 +34,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionTest {
-    private static final KafkaApiSettings SETTINGS =
-            new KafkaApiSettings(1 << 20, 1 << 20, 4, 10_000, 15_000, 1 << 20, 1 << 20, 30, 24_000, 1_000, Map.of());
+    private static final KafkaApiSettings SETTINGS = new KafkaApiSettings(
+            1 << 20,
+            1 << 20,
+            4,
+            10_000,
+            15_000,
+            1 << 20,
+            1 << 20,
+            30,
+            24_000,
+            1_000,
+            Map.of(),
+            50_000,
+            SecuritySettings.DISABLED);
 
     private final TestCluster cluster = new TestCluster(SETTINGS);
     private final Topic topic = cluster.createTopic("events", 2);

@@ -97,13 +97,20 @@ public final class LocalCluster {
 
     /** Returns an admin client that the caller closes. */
     public Admin createAdmin() {
-        return Admin.create(Map.of(
-                "bootstrap.servers",
-                getBootstrapServers(),
-                "request.timeout.ms",
-                ADMIN_TIMEOUT_MS / 2,
-                "default.api.timeout.ms",
-                ADMIN_TIMEOUT_MS));
+        Map<String, Object> settings = new TreeMap<>(getClientSettings());
+        settings.put("bootstrap.servers", getBootstrapServers());
+        settings.put("request.timeout.ms", ADMIN_TIMEOUT_MS / 2);
+        settings.put("default.api.timeout.ms", ADMIN_TIMEOUT_MS);
+        return Admin.create(settings);
+    }
+
+    public ClusterSecurity getSecurity() {
+        return new ClusterSecurity(directory);
+    }
+
+    /** Returns the security settings with which a Java client connects as the super user; none if the cluster is not secure. */
+    public Map<String, String> getClientSettings() {
+        return ClusterSecurity.isSecure(getSpec()) ? getSecurity().createClientSettings() : Map.of();
     }
 
     /**
@@ -271,6 +278,9 @@ public final class LocalCluster {
         if (!running.isEmpty() && !stored.equals(spec)) {
             throw new LauncherException(
                     "the cluster in %s is running; stop it before changing its options".formatted(directory.root()));
+        }
+        if (ClusterSecurity.isSecure(spec)) {
+            getSecurity().writeFiles(spec);
         }
         for (NodeSpec node : spec.listNodes()) {
             NodeConfigFile.writeConfig(directory, spec, node);

@@ -32,6 +32,9 @@ final class NodeConfigFile {
         }
         config.put("peer.port", Integer.toString(node.peerPort()));
         config.put("metrics.port", Integer.toString(node.metricsPort()));
+        if (ClusterSecurity.isSecure(spec)) {
+            config.putAll(ClusterSecurity.createNodeSettings(node.id()));
+        }
         config.putAll(spec.settings());
         config.putAll(spec.findOverrides(node.id()).settings());
 

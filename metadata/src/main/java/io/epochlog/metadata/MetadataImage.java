@@ -16,8 +16,8 @@ import org.pcollections.TreePSet;
  * so a record is applied in logarithmic time and an unchanged {@link Topic} keeps its identity.
  */
 public final class MetadataImage {
-    public static final MetadataImage EMPTY =
-            new MetadataImage(0, null, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePSet.empty());
+    public static final MetadataImage EMPTY = new MetadataImage(
+            0, null, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePSet.empty(), SecurityImage.EMPTY);
 
     private final long index;
     private final @Nullable UUID clusterId;
@@ -25,6 +25,7 @@ public final class MetadataImage {
     private final PSortedMap<UUID, Topic> topics;
     private final PSortedMap<String, UUID> topicIdsByName;
     private final PSortedSet<UUID> deletedTopicIds;
+    private final SecurityImage security;
 
     private MetadataImage(
             long index,
@@ -32,13 +33,15 @@ public final class MetadataImage {
             PSortedMap<Integer, BrokerState> brokers,
             PSortedMap<UUID, Topic> topics,
             PSortedMap<String, UUID> topicIdsByName,
-            PSortedSet<UUID> deletedTopicIds) {
+            PSortedSet<UUID> deletedTopicIds,
+            SecurityImage security) {
         this.index = index;
         this.clusterId = clusterId;
         this.brokers = brokers;
         this.topics = topics;
         this.topicIdsByName = topicIdsByName;
         this.deletedTopicIds = deletedTopicIds;
+        this.security = security;
     }
 
     public long getIndex() {
@@ -47,6 +50,10 @@ public final class MetadataImage {
 
     public @Nullable UUID getClusterId() {
         return clusterId;
+    }
+
+    public SecurityImage getSecurity() {
+        return security;
     }
 
     public Collection<BrokerState> getBrokers() {
@@ -96,11 +103,16 @@ public final class MetadataImage {
         PSortedMap<UUID, Topic> newTopics = topics;
         PSortedMap<String, UUID> newTopicIds = topicIdsByName;
         PSortedSet<UUID> newDeletedIds = deletedTopicIds;
+        SecurityImage newSecurity = security;
         for (MetadataRecord record : records) {
             switch (record) {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
                 case MetadataRecord.PutBroker(BrokerState broker) ->
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
+                case MetadataRecord.PutUser user ->
+                    newSecurity = newSecurity.putUser(user.userName(), user.verifiers());
+                case MetadataRecord.PutAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, true);
+                case MetadataRecord.RemoveAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, false);
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
                 case MetadataRecord.PutTopic(UUID topicId, String name, TopicConfig config) -> {
                     Topic existing = newTopics.get(topicId);
@@ -122,7 +134,8 @@ public final class MetadataImage {
                 }
             }
         }
-        return new MetadataImage(newIndex, newClusterId, newBrokers, newTopics, newTopicIds, newDeletedIds);
+        return new MetadataImage(
+                newIndex, newClusterId, newBrokers, newTopics, newTopicIds, newDeletedIds, newSecurity);
     }
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
@@ -132,6 +145,7 @@ public final class MetadataImage {
             records.add(new MetadataRecord.SetClusterId(clusterId));
         }
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
+        security.addRecords(records);
         deletedTopicIds.forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
         return new ImageRecordList(records, List.copyOf(topics.values()));
     }

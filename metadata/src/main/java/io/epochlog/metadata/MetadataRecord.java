@@ -1,6 +1,7 @@
 package io.epochlog.metadata;
 
 import io.epochlog.runtime.codec.WireTag;
+import java.util.Map;
 import java.util.UUID;
 
 /** A change to the {@link MetadataImage}. */
@@ -25,4 +26,14 @@ public sealed interface MetadataRecord {
     /** Replaces a partition's state, or adds the topic's next partition. */
     @WireTag(6)
     record PutPartition(PartitionId partitionId, PartitionState state) implements MetadataRecord {}
+
+    /** Replaces a user's verifiers, which are keyed by SASL mechanism name. An empty map deletes the user. */
+    @WireTag(20)
+    record PutUser(String userName, Map<String, ScramVerifier> verifiers) implements MetadataRecord {}
+
+    @WireTag(21)
+    record PutAcl(Acl acl) implements MetadataRecord {}
+
+    @WireTag(22)
+    record RemoveAcl(Acl acl) implements MetadataRecord {}
 }

@@ -22,6 +22,7 @@ import io.epochlog.server.monitoring.MonitoringServer;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import io.epochlog.server.monitoring.StallMonitor;
 import io.epochlog.server.peer.TcpPeerNetwork;
+import io.epochlog.server.security.NodeSecurity;
 import io.epochlog.storage.StorageSettings;
 import java.io.IOException;
 import java.net.Socket;
@@ -44,6 +45,7 @@ final class NodeAssembly {
     private final NodeConfig config;
     private final Consumer<Throwable> failureHandler;
     private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final NodeSecurity security;
     private final IoLoop stateLoop;
     private final NodeRuntime runtime;
     private final MonitoringServer monitoring;
@@ -52,10 +54,15 @@ final class NodeAssembly {
     NodeAssembly(NodeConfig config, Consumer<Throwable> failureHandler) {
         this.config = config;
         this.failureHandler = failureHandler;
+        security = NodeSecurity.load(config);
         FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
         stateLoop = startIoLoop("state");
-        TcpPeerNetwork network =
-                new TcpPeerNetwork(config.getNodeId(), stateLoop, config.getValue(Catalog.PEER_CONNECT_TIMEOUT_MS));
+        TcpPeerNetwork network = new TcpPeerNetwork(
+                config.getNodeId(),
+                stateLoop,
+                config.getValue(Catalog.PEER_CONNECT_TIMEOUT_MS),
+                config.getValue(Catalog.PEER_MAX_CONNECTIONS).intValue(),
+                security.peerTls());
         network.bindPort(config.getPeerAddress());
         monitoring = MonitoringServer.start(config.getMetricsAddress(), stateLoop, metrics);
         runtime = new NodeRuntime(
@@ -98,7 +105,9 @@ final class NodeAssembly {
                 config.applySettings(ControllerClientSettings.DEFAULTS),
                 config.applySettings(ReplicationSettings.DEFAULTS),
                 config.applySettings(GroupSettings.DEFAULTS),
-                config.applySettings(KafkaApiSettings.DEFAULTS).withBrokerConfig(config.getEntries()));
+                config.applySettings(KafkaApiSettings.DEFAULTS)
+                        .withBrokerConfig(config.getEntries())
+                        .withSecurity(security.settings()));
         checkKafkaPortIsFree();
         BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
 
@@ -112,10 +121,16 @@ final class NodeAssembly {
                         stateLoop,
                         networkLoops,
                         config.applySettings(ClientLimits.DEFAULTS),
+                        security.clientTls(),
                         metrics,
                         broker::openSession)
                 .bindPort(config.getKafkaAddress());
-        LOGGER.info("Listening for clients: kafka.port={} network.threads={}", port, threadCount);
+        LOGGER.info(
+                "Listening for clients: kafka.port={} network.threads={} tls={} authentication={}",
+                port,
+                threadCount,
+                security.clientTls() != null,
+                config.authenticatesClients());
         return broker::isServing;
     }
 

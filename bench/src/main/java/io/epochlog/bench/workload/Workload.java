@@ -20,6 +20,22 @@ public record Workload(
         Schedule schedule,
         Limits limits) {
 
+    /** Returns this workload with defaults for the properties of all clients. They stay out of {@code properties}, which reports show. */
+    public Workload withClientDefaults(Map<String, String> defaults) {
+        Map<String, String> producer = new TreeMap<>(defaults);
+        producer.putAll(clients.producerProperties());
+        Map<String, String> consumer = new TreeMap<>(defaults);
+        consumer.putAll(clients.consumerProperties());
+        return new Workload(
+                properties,
+                topology,
+                traffic,
+                new ClientSettings(producer, consumer, clients.subscription(), clients.commitIntervalMs()),
+                topicSettings,
+                schedule,
+                limits);
+    }
+
     /** Whether old records may be deleted during the run, so that a replay need not start at offset 0. */
     public boolean hasRetention() {
         return topicSettings.entrySet().stream()

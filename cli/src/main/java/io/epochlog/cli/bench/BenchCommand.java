@@ -11,6 +11,7 @@ import io.epochlog.bench.report.BenchReport;
 import io.epochlog.bench.report.TextReport;
 import io.epochlog.bench.workload.Workload;
 import io.epochlog.cli.OutputOptions;
+import io.epochlog.launcher.ClusterSecurity;
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.JvmShutdown;
 import io.epochlog.launcher.LocalCluster;
@@ -46,7 +47,7 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(45);
     private static final List<String> START_OPTIONS =
-            List.of("--system", "--broker-cpus", "--broker-set", "--work-directory", "--kafka-libs");
+            List.of("--system", "--broker-cpus", "--broker-set", "--secure", "--work-directory", "--kafka-libs");
     private static final List<String> SHARD_OPTIONS = List.of("--shard", "--start-time", "--result-file");
 
     @Spec
@@ -91,6 +92,9 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Configuration key of the started nodes. Repeatable.")
     Map<String, String> brokerSettings = new LinkedHashMap<>();
 
+    @Option(names = "--secure", description = "Start epochlog with mutual TLS on all connections. Needs stock clients.")
+    boolean isSecure;
+
     @Option(
             names = "--external-faults",
             description = "Another program injects the workload's faults; only evaluate them.")
@@ -121,7 +125,13 @@ public final class BenchCommand implements Callable<Integer> {
         String servers = bootstrapServers == null && cluster != null ? cluster.getBootstrapServers() : bootstrapServers;
         if (servers == null) {
             rejectOptions(List.of("--shard", "--external-faults"), "needs --bootstrap-server or --data-directory");
-            ClusterSpec spec = ClusterSpec.DEFAULTS.withBrokerCpus(brokerCpus).withSettings(brokerSettings);
+            if (system != SystemKind.EPOCHLOG || runOptions.getStockClientLimit() != BenchOptions.ALL_STOCK) {
+                rejectOptions(List.of("--secure"), "needs --system epochlog and --clients stock");
+            }
+            ClusterSpec spec = ClusterSpec.DEFAULTS
+                    .withBrokerCpus(brokerCpus)
+                    .withSettings(isSecure ? ClusterSecurity.createSettings() : Map.of())
+                    .withSettings(brokerSettings);
             return printReport(output, runOptions.createLocalBench().runWorkload(workload, system, spec));
         }
         rejectOptions(START_OPTIONS, "applies only to a cluster that bench starts");

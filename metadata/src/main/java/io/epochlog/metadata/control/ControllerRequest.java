@@ -1,7 +1,9 @@
 package io.epochlog.metadata.control;
 
+import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,15 @@ public sealed interface ControllerRequest {
 
     @WireTag(3)
     record DeleteTopic(UUID topicId) implements ControllerRequest {}
+
+    /** Adds the ACLs if {@code present}, and removes them otherwise. */
+    @WireTag(30)
+    record AlterAcls(List<Acl> acls, boolean present) implements ControllerRequest {}
+
+    /** Sets and removes a user's verifiers, by SASL mechanism name. Other mechanisms keep theirs. */
+    @WireTag(31)
+    record AlterUser(String userName, Map<String, ScramVerifier> verifiers, List<String> removedMechanisms)
+            implements ControllerRequest {}
 
     /** Answered with {@code ProducerIdBlock}. */
     @WireTag(4)

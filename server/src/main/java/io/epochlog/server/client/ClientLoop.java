@@ -103,6 +103,9 @@ final class ClientLoop {
     }
 
     void rejectSocket(ClientSocket socket, @Nullable String reason) {
+        if (socket.isClosed()) {
+            return;
+        }
         rejections.increment();
         log.logWarning("Closing the connection from " + socket.getRemoteAddress() + ": " + reason);
         socket.closeNow();
@@ -121,6 +124,10 @@ final class ClientLoop {
                         socket,
                         "a request or response took longer than client.transfer.timeout.ms="
                                 + limits.transferTimeoutMs());
+            } else if (socket.computeUnauthenticatedMs(nowMs) > limits.transferTimeoutMs()) {
+                rejectSocket(
+                        socket,
+                        "it has not authenticated within client.transfer.timeout.ms=" + limits.transferTimeoutMs());
             } else if (socket.computeIdleMs(nowMs) > limits.idleTimeoutMs()) {
                 socket.closeNow();
             }

@@ -5,6 +5,7 @@ import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.security.TlsContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -54,6 +55,8 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     /** When the client last took a whole write, or was given one with none pending. */
     private long outputProgressMs;
 
+    private long connectedMs;
+    private boolean authenticated;
     private boolean awaitingFirstRequest = true;
     private boolean reading = true;
     private boolean turnRequested;
@@ -70,9 +73,10 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         framer = new RequestFramer(owner.getLimits().maxRequestBytes());
     }
 
-    /** Installs the pipeline and starts reading. A TLS handler belongs in front of this handler. */
+    /** Completes the pipeline and starts reading. */
     void registerChannel() {
         inputProgressMs = loop.getMonotonicMs();
+        connectedMs = inputProgressMs;
         owner.addSocket(this);
         channel.pipeline().addLast(this);
         var _ = channel.closeFuture().addListener(_ -> loop.execute(this::handleDisconnect));
@@ -83,6 +87,9 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
         try {
+            if (!authenticated) {
+                updateAuthentication();
+            }
             if (!closing) {
                 queueRequests(input);
             }
@@ -97,7 +104,10 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException) {
+        String tlsFailure = TlsContext.describeFailure(cause);
+        if (tlsFailure != null) {
+            loop.runGuarded(() -> owner.rejectSocket(this, tlsFailure));
+        } else if (cause instanceof IOException) {
             Sockets.closeChannel(channel);
         } else {
             loop.reportFailure(cause);
@@ -172,6 +182,10 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         owner.runOnStateLoop(link::handleClose);
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     String getRemoteAddress() {
         return String.valueOf(channel.remoteAddress());
     }
@@ -180,6 +194,11 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     long computeTransferAgeMs(long nowMs) {
         boolean awaitingInput = reading && (awaitingFirstRequest || framer.hasIncompleteRequest());
         return Math.max(awaitingInput ? nowMs - inputProgressMs : 0, unsentBytes > 0 ? nowMs - outputProgressMs : 0);
+    }
+
+    /** Returns 0 once the client has authenticated. */
+    long computeUnauthenticatedMs(long nowMs) {
+        return authenticated || link.getSession().isAuthenticated() ? 0 : nowMs - connectedMs;
     }
 
     long computeIdleMs(long nowMs) {
@@ -194,6 +213,17 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     private void handleDisconnect() {
         disconnected = true;
         updateFlowControl();
+    }
+
+    /** Input reaches this handler only after the TLS handshake, so the certificate is verified by then. */
+    private void updateAuthentication() {
+        if (awaitingFirstRequest) {
+            link.setCertificateSubject(TlsContext.findRemoteSubject(channel));
+        }
+        authenticated = link.getSession().isAuthenticated();
+        if (authenticated) {
+            framer.markAuthenticated();
+        }
     }
 
     private void queueRequests(ByteBuf input) {

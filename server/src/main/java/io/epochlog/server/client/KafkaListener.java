@@ -6,12 +6,16 @@ import io.epochlog.runtime.Metrics;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
+import io.epochlog.server.security.TlsContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts Kafka connections on the state thread, and assigns them to the network loops in rotation. */
 public final class KafkaListener {
@@ -20,10 +24,14 @@ public final class KafkaListener {
 
     private final IoLoop stateLoop;
     private final ClientLimits limits;
+    private final @Nullable TlsContext tls;
     private final Function<ClientConnection, ClientSession> sessionFactory;
     private final List<ClientLoop> clientLoops = new ArrayList<>();
     private final ThrottledLog log = new ThrottledLog(KafkaListener.class);
     private final Metrics.Counter rejections;
+    /** In order of arrival. A link that has authenticated meanwhile is removed when it is next examined. */
+    private final SequencedSet<SessionLink> unauthenticatedLinks = new LinkedHashSet<>();
+
     private int connectionCount;
     private int nextLoopIndex;
 
@@ -32,10 +40,12 @@ public final class KafkaListener {
             IoLoop stateLoop,
             List<IoLoop> networkLoops,
             ClientLimits limits,
+            @Nullable TlsContext tls,
             Metrics metrics,
             Function<ClientConnection, ClientSession> sessionFactory) {
         this.stateLoop = stateLoop;
         this.limits = limits;
+        this.tls = tls;
         this.sessionFactory = sessionFactory;
         rejections = metrics.createCounter(
                 "client_connections_rejected_total", "Client connections closed for exceeding a limit or a timeout.");
@@ -53,7 +63,7 @@ public final class KafkaListener {
     }
 
     private void acceptChannel(Channel channel) {
-        if (connectionCount >= limits.maxConnections()) {
+        if (connectionCount >= limits.maxConnections() && !evictUnauthenticatedLink()) {
             rejections.increment();
             log.logWarning("Refusing the connection from %s: client.max.connections=%d are open"
                     .formatted(channel.remoteAddress(), limits.maxConnections()));
@@ -67,13 +77,33 @@ public final class KafkaListener {
         }
         connectionCount++;
         nextLoopIndex = (nextLoopIndex + 1) % clientLoops.size();
-        new SessionLink(
-                        stateLoop,
-                        clientLoops.get(nextLoopIndex),
-                        channel,
-                        address.getAddress(),
-                        () -> connectionCount--)
-                .openSession(sessionFactory);
+        ClientLoop clientLoop = clientLoops.get(nextLoopIndex);
+        if (tls != null) {
+            tls.addHandler(channel, clientLoop.getLoop());
+        }
+        SessionLink link = new SessionLink(stateLoop, clientLoop, channel, address.getAddress(), this::removeLink);
+        link.openSession(sessionFactory);
+        if (!link.getSession().isAuthenticated()) {
+            unauthenticatedLinks.add(link);
+        }
+    }
+
+    private void removeLink(SessionLink link) {
+        connectionCount--;
+        unauthenticatedLinks.remove(link);
+    }
+
+    /** Clients without credentials cannot lock others out by occupying all connections. */
+    private boolean evictUnauthenticatedLink() {
+        while (!unauthenticatedLinks.isEmpty()) {
+            SessionLink oldest = unauthenticatedLinks.removeFirst();
+            if (!oldest.getSession().isAuthenticated()) {
+                oldest.rejectClient("it has not authenticated, and client.max.connections=" + limits.maxConnections()
+                        + " are open");
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean tryConfigure(Channel channel) {

@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * anything is allocated, and the buffer of an incomplete request is at most twice the bytes received.
  */
 final class RequestFramer {
+    /** Enough for ApiVersions and SASL. */
+    static final int MAX_UNAUTHENTICATED_BYTES = 8 * 1024;
+
     private static final byte[] EMPTY = new byte[0];
 
     private final int maxRequestBytes;
+    private boolean authenticated;
     private int prefixByteCount;
     private int requestSize;
     private byte[] request = EMPTY;
@@ -42,6 +46,10 @@ final class RequestFramer {
                     "requestBytes=%d is not between 1 and client.max.request.bytes=%d (TLS and HTTP look like this too)"
                             .formatted(requestSize, maxRequestBytes));
         }
+        if (!authenticated && requestSize > MAX_UNAUTHENTICATED_BYTES) {
+            throw new MalformedDataException("requestBytes=%d exceeds %d before authentication"
+                    .formatted(requestSize, MAX_UNAUTHENTICATED_BYTES));
+        }
         int byteCount = Math.min(input.readableBytes(), requestSize - receivedBytes);
         if (receivedBytes + byteCount > request.length) {
             request = Arrays.copyOf(request, (int) Math.min(requestSize, 2L * (receivedBytes + byteCount)));
@@ -54,6 +62,10 @@ final class RequestFramer {
         ByteBuffer completeRequest = ByteBuffer.wrap(request);
         discardIncompleteRequest();
         return completeRequest;
+    }
+
+    void markAuthenticated() {
+        authenticated = true;
     }
 
     void discardIncompleteRequest() {

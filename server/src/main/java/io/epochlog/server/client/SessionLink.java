@@ -10,12 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state thread's side of a client connection. It collects the responses of one loop iteration for the {@link
- * ClientSocket}. The network thread calls only {@link #getSession}, {@link #isWritable} and {@link #handleBytesSent}.
+ * ClientSocket}. The network thread calls only {@link #getSession}, {@link #setCertificateSubject}, {@link #isWritable} and {@link #handleBytesSent}.
  */
 final class SessionLink implements ClientConnection {
     private static final int MAX_UNSENT_BYTES = 512 * 1024;
@@ -23,10 +24,11 @@ final class SessionLink implements ClientConnection {
     private final IoLoop stateLoop;
     private final ClientLoop clientLoop;
     private final InetAddress clientAddress;
-    private final Runnable closeHandler;
+    private final Consumer<SessionLink> closeHandler;
     private final ClientSocket socket;
     private final Runnable flushTask = this::flushResponses;
     private final AtomicLong unsentBytes = new AtomicLong();
+    private volatile @Nullable String certificateSubject;
     private @Nullable ClientSession session;
     private List<ResponseFrame> responses = new ArrayList<>(2);
     private int responseBytes;
@@ -38,7 +40,7 @@ final class SessionLink implements ClientConnection {
             ClientLoop clientLoop,
             Channel channel,
             InetAddress clientAddress,
-            Runnable closeHandler) {
+            Consumer<SessionLink> closeHandler) {
         this.stateLoop = stateLoop;
         this.clientLoop = clientLoop;
         this.clientAddress = clientAddress;
@@ -56,6 +58,11 @@ final class SessionLink implements ClientConnection {
     @Override
     public InetAddress getClientAddress() {
         return clientAddress;
+    }
+
+    @Override
+    public @Nullable String getCertificateSubject() {
+        return certificateSubject;
     }
 
     @Override
@@ -87,6 +94,14 @@ final class SessionLink implements ClientConnection {
         stateLoop.executeAtFlush(() -> clientLoop.runOnNetworkLoop(socket::closeAfterResponses));
     }
 
+    void setCertificateSubject(@Nullable String subject) {
+        certificateSubject = subject;
+    }
+
+    void rejectClient(String reason) {
+        clientLoop.runOnNetworkLoop(() -> clientLoop.rejectSocket(socket, reason));
+    }
+
     ClientSession getSession() {
         return Objects.requireNonNull(session);
     }
@@ -101,7 +116,7 @@ final class SessionLink implements ClientConnection {
 
     void handleClose() {
         closing = true;
-        closeHandler.run();
+        closeHandler.accept(this);
         getSession().handleClose();
     }
 

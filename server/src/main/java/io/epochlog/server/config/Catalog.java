@@ -71,7 +71,7 @@ public final class Catalog {
             "allow.unauthenticated",
             ValueType.BOOLEAN,
             "false",
-            "Permits a listen.host beyond loopback. Whoever reaches the ports can then read, write and delete all data.");
+            "Permits ports without authentication beyond loopback. Whoever reaches them can read, write and delete all data.");
     public static final Setting<String> LOG_LEVEL =
             define("log.level", createChoice("debug", "info", "warn", "error"), "info", "Of the process log.");
     public static final Setting<Optional<String>> TRANSPORT = define(
@@ -100,7 +100,14 @@ public final class Catalog {
             "5000",
             "For name resolution, connect and handshake between two nodes.");
 
+    public static final Setting<Long> PEER_MAX_CONNECTIONS = define(
+            "peer.max.connections",
+            createRange("connections", 16, 1_000_000),
+            "8192",
+            "Accepted connections on peer.port. At the limit, the oldest one without a handshake is closed.");
+
     static {
+        SecurityCatalog.SETTINGS.forEach(Catalog::addSetting);
         defineClientSettings();
         defineStorageSettings();
         defineBrokerSettings();
@@ -149,7 +156,7 @@ public final class Catalog {
                 "client.max.connections",
                 "maxConnections",
                 createRange("connections", 1, 1_000_000),
-                "Further connections are closed at once. Keep it below the limit on open files.");
+                "A further connection replaces the oldest unauthenticated one, or is closed at once. Keep it below the limit on open files.");
         limits.expose(
                 "client.max.buffered.bytes",
                 "maxBufferedBytes",
@@ -159,13 +166,18 @@ public final class Catalog {
                 "client.transfer.timeout.ms",
                 "transferTimeoutMs",
                 createMillis(100),
-                "How long a client may take to send its first request, to finish a request or to take a response.");
+                "How long a client may take to authenticate, to send its first request, to finish a request or to take a response.");
         limits.expose(
                 "client.idle.timeout.ms",
                 "idleTimeoutMs",
                 createMillis(1000),
                 "A connection without requests or responses for this long is closed.");
         Section api = new Section(KafkaApiSettings.DEFAULTS);
+        api.expose(
+                "client.max.request.entries",
+                "maxRequestEntries",
+                createRange("entries", 16_384, 1_000_000),
+                "Partitions, topics, groups and other list elements in one request. A connection that sends more is closed.");
         api.expose(
                 "produce.max.decompressed.bytes",
                 "maxDecompressedBytes",

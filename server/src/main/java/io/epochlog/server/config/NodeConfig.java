@@ -32,8 +32,9 @@ public final class NodeConfig {
 
     private final Map<String, String> textsByKey = new TreeMap<>();
     private final InetAddress listenAddress;
+    private final Path baseDirectory;
 
-    /** A relative {@code data.directory} starts at {@code baseDirectory}. */
+    /** A relative path starts at {@code baseDirectory}. */
     public NodeConfig(Map<String, String> entries, Path baseDirectory) {
         entries.forEach((key, text) -> textsByKey.put(Catalog.getSetting(key).key(), text.strip()));
         for (Setting<?> setting : Catalog.getSettings()) {
@@ -45,6 +46,7 @@ public final class NodeConfig {
             var _ = setting.parseValue(text);
             textsByKey.put(setting.key(), text);
         }
+        this.baseDirectory = baseDirectory;
         listenAddress = resolveHost(getValue(Catalog.LISTEN_HOST));
         textsByKey.put(
                 Catalog.DATA_DIRECTORY.key(),
@@ -94,6 +96,16 @@ public final class NodeConfig {
 
     public boolean isBroker() {
         return getValue(Catalog.NODE_ROLE).equals("broker");
+    }
+
+    /** Returns whether clients must authenticate, which also turns ACLs on. */
+    public boolean authenticatesClients() {
+        return !getValue(SecurityCatalog.SASL_MECHANISMS).isEmpty()
+                || getValue(SecurityCatalog.CLIENT_CA_FILE).isPresent();
+    }
+
+    public Path resolvePath(Path path) {
+        return baseDirectory.resolve(path);
     }
 
     public Path getDataDirectory() {
@@ -156,10 +168,7 @@ public final class NodeConfig {
 
     private void checkListeners() {
         String listenHost = "listen.host=" + getValue(Catalog.LISTEN_HOST);
-        if (!listenAddress.isLoopbackAddress() && !getValue(Catalog.ALLOW_UNAUTHENTICATED)) {
-            throw new OperatorException(listenHost + " is beyond loopback and connections are not authenticated;"
-                    + " set allow.unauthenticated=true if the network is trusted");
-        }
+        new SecurityChecks(this).checkKeys();
         if (isBroker()
                 && listenAddress.isAnyLocalAddress()
                 && getValue(Catalog.ADVERTISED_HOST).isEmpty()) {

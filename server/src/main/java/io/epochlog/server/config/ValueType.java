@@ -87,11 +87,11 @@ public record ValueType<T>(String expectedForm, Function<String, T> parser) {
         return Collections.unmodifiableMap(controllers);
     }
 
-    private static Stream<String> splitList(String text) {
+    static Stream<String> splitList(String text) {
         return Arrays.stream(text.split(",", -1)).map(String::strip).filter(item -> !item.isEmpty());
     }
 
-    private static void requireValid(boolean condition) {
+    static void requireValid(boolean condition) {
         if (!condition) {
             throw new IllegalArgumentException();
         }

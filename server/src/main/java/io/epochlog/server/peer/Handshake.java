@@ -28,7 +28,8 @@ record Handshake(int minVersion, int maxVersion, int serviceIndex, int senderId,
     /** Returns null if {@code source} does not hold a whole handshake yet. */
     static @Nullable Handshake readFrom(ByteBuf source) {
         if (source.readableBytes() >= Integer.BYTES && source.getInt(source.readerIndex()) != MAGIC) {
-            throw new MalformedDataException("not an epochlog peer; Kafka clients connect to kafka.port");
+            throw new MalformedDataException(
+                    "not an epochlog peer, or one that uses TLS while this node does not; Kafka clients connect to kafka.port");
         }
         if (source.readableBytes() < SIZE_BYTES) {
             return null;

@@ -10,6 +10,7 @@ import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
+import io.epochlog.server.security.TlsContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -70,12 +71,19 @@ final class PeerChannel implements PeerConnection {
         return closed;
     }
 
-    /** Installs the pipeline. A TLS handler belongs in front of it. */
-    void attachChannel(Channel socketChannel) {
+    Channel getChannel() {
+        return Objects.requireNonNull(channel);
+    }
+
+    /** Installs the pipeline. */
+    void attachChannel(Channel socketChannel, @Nullable TlsContext tls) {
         Sockets.configureChannel(socketChannel, MAX_READS_PER_EVENT);
         channel = socketChannel;
         socketChannel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
         socketChannel.pipeline().addLast(new Decoder());
+        if (tls != null) {
+            tls.addHandler(socketChannel, loop);
+        }
     }
 
     void sendHandshake(Handshake handshake) {
@@ -159,7 +167,7 @@ final class PeerChannel implements PeerConnection {
         }
     }
 
-    private void reject(@Nullable String reason) {
+    void reject(@Nullable String reason) {
         log.logWarning("Closing the peer connection with %s: %s"
                 .formatted(Objects.requireNonNull(channel).remoteAddress(), reason));
         abort(CloseReason.CLOSED);
@@ -210,7 +218,10 @@ final class PeerChannel implements PeerConnection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause instanceof IOException) {
+            String tlsFailure = TlsContext.describeFailure(cause);
+            if (tlsFailure != null && !closed) {
+                reject(tlsFailure);
+            } else if (tlsFailure != null || cause instanceof IOException) {
                 Sockets.closeChannel(context.channel());
             } else {
                 loop.reportFailure(cause);

@@ -10,33 +10,48 @@ import io.epochlog.runtime.network.PeerService;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
+import io.epochlog.server.security.PeerTls;
+import io.epochlog.server.security.TlsContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.util.NetUtil;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link PeerNetwork} over TCP. All of its sockets belong to the state thread, so a message needs no hand-off. */
 public final class TcpPeerNetwork implements PeerNetwork {
     private final int localNodeId;
     private final IoLoop loop;
     private final long connectTimeoutMs;
+    private final int maxAcceptedCount;
+    private final @Nullable PeerTls tls;
+    /** Accepted connections before their handshake, in order of arrival. */
+    private final SequencedSet<PeerChannel> pendingConnections = new LinkedHashSet<>();
+
     private final Map<Integer, Function<PeerConnection, PeerListener>> acceptorsByServiceIndex = new HashMap<>();
     private final ThrottledLog log = new ThrottledLog(TcpPeerNetwork.class);
     /** Name resolution blocks. Threads are created on demand, so that one slow name delays no other. */
     private final ExecutorService resolver = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("resolver").daemon().factory());
 
+    private int acceptedCount;
+
     /** The {@code connectTimeoutMs} covers name resolution, the TCP connect and the handshake. */
-    public TcpPeerNetwork(int localNodeId, IoLoop loop, long connectTimeoutMs) {
+    public TcpPeerNetwork(
+            int localNodeId, IoLoop loop, long connectTimeoutMs, int maxAcceptedCount, @Nullable PeerTls tls) {
         this.localNodeId = localNodeId;
         this.loop = loop;
         this.connectTimeoutMs = connectTimeoutMs;
+        this.maxAcceptedCount = maxAcceptedCount;
+        this.tls = tls;
     }
 
     /** Binds the peer port and returns its number. Blocks, so the caller is not the state thread. */
@@ -86,7 +101,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
             connection.abort(CloseReason.CLOSED);
             return;
         }
-        registerChannel(connection, channel);
+        registerChannel(connection, channel, tls == null ? null : tls.initiator());
         var _ = channel.connect(address)
                 .addListener(result -> loop.runGuarded(() -> {
                     if (result.isSuccess()) {
@@ -109,15 +124,39 @@ public final class TcpPeerNetwork implements PeerNetwork {
     }
 
     private void acceptChannel(Channel channel) {
-        registerChannel(new PeerChannel(loop, log, connectTimeoutMs, this::handleOffer), channel);
+        if (acceptedCount >= maxAcceptedCount) {
+            String reason = "peer.max.connections=" + maxAcceptedCount + " are open";
+            if (pendingConnections.isEmpty()) {
+                log.logWarning("Refusing the peer connection from " + channel.remoteAddress() + ": " + reason);
+                channel.unsafe().closeForcibly();
+                return;
+            }
+            pendingConnections.removeFirst().reject(reason);
+        }
+        PeerChannel connection = new PeerChannel(loop, log, connectTimeoutMs, this::handleOffer);
+        acceptedCount++;
+        pendingConnections.add(connection);
+        var _ = channel.closeFuture().addListener(_ -> {
+            acceptedCount--;
+            pendingConnections.remove(connection);
+        });
+        registerChannel(connection, channel, tls == null ? null : tls.acceptor());
     }
 
-    private void registerChannel(PeerChannel connection, Channel channel) {
-        connection.attachChannel(channel);
+    private void registerChannel(PeerChannel connection, Channel channel, @Nullable TlsContext context) {
+        connection.attachChannel(channel, context);
         var _ = loop.getNettyLoop().register(channel);
     }
 
+    private void verifySender(PeerChannel connection, Handshake handshake) {
+        if (tls != null) {
+            tls.verifyNodeId(connection.getChannel(), handshake.senderId());
+        }
+    }
+
     private void handleOffer(PeerChannel connection, Handshake offer) {
+        verifySender(connection, offer);
+        pendingConnections.remove(connection);
         Handshake answer = offer.negotiateAnswer(localNodeId);
         Function<PeerConnection, PeerListener> acceptor = acceptorsByServiceIndex.get(offer.serviceIndex());
         if (acceptor == null) {
@@ -131,6 +170,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
     }
 
     private void handleAnswer(PeerChannel connection, Handshake offer, Handshake answer) {
+        verifySender(connection, answer);
         Handshake confirmed = answer.negotiateAnswer(localNodeId);
         if (confirmed.receiverId() != offer.receiverId() || confirmed.serviceIndex() != offer.serviceIndex()) {
             throw new MalformedDataException("answer=" + answer + " does not match offer=" + offer);

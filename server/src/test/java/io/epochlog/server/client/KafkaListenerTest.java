@@ -198,6 +198,7 @@ class KafkaListenerTest {
                         stateLoop,
                         networkLoops,
                         limits,
+                        null,
                         new PrometheusMetrics(),
                         link -> new EchoSession(link, events::add))
                 .bindPort(LoopFixture.ANY_LOOPBACK_PORT);

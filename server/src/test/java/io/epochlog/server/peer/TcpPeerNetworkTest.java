@@ -50,8 +50,8 @@ class TcpPeerNetworkTest {
 
     TcpPeerNetworkTest(Transport transport) {
         loop = fixture.startLoop(transport);
-        initiator = new TcpPeerNetwork(1, loop, LoopFixture.TIMEOUT_MS);
-        acceptor = new TcpPeerNetwork(ACCEPTOR_ID, loop, LoopFixture.TIMEOUT_MS);
+        initiator = new TcpPeerNetwork(1, loop, LoopFixture.TIMEOUT_MS, 16, null);
+        acceptor = new TcpPeerNetwork(ACCEPTOR_ID, loop, LoopFixture.TIMEOUT_MS, 16, null);
         port = acceptor.bindPort(LoopFixture.ANY_LOOPBACK_PORT);
         runOnLoop(
                 loop,
@@ -118,7 +118,7 @@ class TcpPeerNetworkTest {
         connect(initiator, ACCEPTOR_ID, port, PeerService.REPLICATION);
         assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.CLOSED);
         try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            connect(new TcpPeerNetwork(1, loop, 50), ACCEPTOR_ID, silent.getLocalPort(), PeerService.RAFT);
+            connect(new TcpPeerNetwork(1, loop, 50, 16, null), ACCEPTOR_ID, silent.getLocalPort(), PeerService.RAFT);
             assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.CLOSED);
         }
         assertThat(TcpPeerNetwork.classifyConnectFailure(new ConnectTimeoutException("connection timed out")))

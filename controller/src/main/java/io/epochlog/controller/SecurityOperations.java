@@ -1,0 +1,47 @@
+package io.epochlog.controller;
+
+import io.epochlog.metadata.Acl;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.ScramVerifier;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Changes users and ACLs, which the requesting broker has validated. Every operation is idempotent. */
+final class SecurityOperations {
+    /** Every node holds all users and ACLs on its heap. */
+    static final int MAX_ACL_COUNT = 100_000;
+
+    static final int MAX_USER_COUNT = 20_000;
+
+    private SecurityOperations() {}
+
+    static void alterAcls(WriteBatch batch, ControllerRequest.AlterAcls request) {
+        batch.countInputs(request.acls().size());
+        for (Acl acl : request.acls()) {
+            if (batch.getImage().getSecurity().containsAcl(acl) != request.present()) {
+                batch.changeImage(
+                        request.present() ? new MetadataRecord.PutAcl(acl) : new MetadataRecord.RemoveAcl(acl));
+            }
+        }
+        requireWithinLimit("aclCount", batch.getImage().getSecurity().getAclCount(), MAX_ACL_COUNT);
+    }
+
+    static void alterUser(WriteBatch batch, ControllerRequest.AlterUser request) {
+        Map<String, ScramVerifier> verifiers =
+                new TreeMap<>(batch.getImage().getSecurity().getVerifiers(request.userName()));
+        request.removedMechanisms().forEach(verifiers::remove);
+        verifiers.putAll(request.verifiers());
+        batch.changeImage(new MetadataRecord.PutUser(request.userName(), verifiers));
+        requireWithinLimit(
+                "userCount", batch.getImage().getSecurity().getUserNames().size(), MAX_USER_COUNT);
+    }
+
+    private static void requireWithinLimit(String name, int count, int limit) {
+        if (count > limit) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST, name + "=" + count + " would exceed the limit of " + limit);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.epochlog.kafka;
+
+import io.epochlog.metadata.Acl;
+import org.jspecify.annotations.Nullable;
+
+/** Who a connection's client is. Written on the state thread; the volatile fields are also read on the network thread. */
+final class Authentication {
+    private final ClientConnection connection;
+    private volatile @Nullable String saslUserName;
+    private volatile boolean rawTokenExpected;
+    private @Nullable SaslDialog dialog;
+
+    Authentication(ClientConnection connection) {
+        this.connection = connection;
+    }
+
+    /** Returns null before authentication. A SASL user takes precedence over a client certificate. */
+    @Nullable
+    String findPrincipal() {
+        String userName = saslUserName;
+        String name = userName != null ? userName : connection.getCertificateSubject();
+        return name == null ? null : Acl.USER_PREFIX + name;
+    }
+
+    @Nullable
+    String findSaslUserName() {
+        return saslUserName;
+    }
+
+    /** After SaslHandshake version 0, frames are SASL tokens without a request header. */
+    boolean isRawTokenExpected() {
+        return rawTokenExpected;
+    }
+
+    @Nullable
+    SaslDialog findDialog() {
+        return dialog;
+    }
+
+    void beginDialog(SaslDialog newDialog, boolean rawTokens) {
+        dialog = newDialog;
+        rawTokenExpected = rawTokens;
+    }
+
+    void completeDialog(String userName) {
+        dialog = null;
+        rawTokenExpected = false;
+        saslUserName = userName;
+    }
+}

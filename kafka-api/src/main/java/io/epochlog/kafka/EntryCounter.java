@@ -1,0 +1,64 @@
+package io.epochlog.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+
+/**
+ * Counts the array elements and unknown tagged fields of a request, and refuses too many before they are allocated: a
+ * few bytes on the wire become hundreds on the heap. Kafka's generated parsers call {@link #remaining} exactly once per
+ * array, directly after reading its length; a test pins that.
+ */
+final class EntryCounter extends ByteBufferAccessor {
+    /** The heap that one entry takes as request, state and response. */
+    static final int ENTRY_HEAP_BYTES = 256;
+
+    private final int maxEntryCount;
+    private int lastLength;
+    private long entryCount;
+
+    EntryCounter(ByteBuffer buffer, int maxEntryCount) {
+        super(buffer);
+        this.maxEntryCount = maxEntryCount;
+    }
+
+    int getEntryCount() {
+        return (int) entryCount;
+    }
+
+    @Override
+    public int readInt() {
+        lastLength = super.readInt();
+        return lastLength;
+    }
+
+    @Override
+    public int readUnsignedVarint() {
+        int value = super.readUnsignedVarint();
+        lastLength = value - 1;
+        return value;
+    }
+
+    @Override
+    public int remaining() {
+        addEntries(Math.max(0, lastLength));
+        return super.remaining();
+    }
+
+    @Override
+    public List<RawTaggedField> readUnknownTaggedField(List<RawTaggedField> unknowns, int tag, int size) {
+        addEntries(1);
+        return super.readUnknownTaggedField(unknowns, tag, size);
+    }
+
+    void addEntries(int count) {
+        entryCount += count;
+        if (entryCount > maxEntryCount) {
+            throw new InvalidRequestException(
+                    "the request has more partitions, topics and other entries than client.max.request.entries="
+                            + maxEntryCount);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.epochlog.metadata;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/** The users and ACLs of a {@link MetadataImage}. Immutable and thread-safe. */
+public final class SecurityImage {
+    static final SecurityImage EMPTY = new SecurityImage(TreePMap.empty(), TreePMap.empty(), 0);
+
+    private final PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser;
+    /** By principal, then by literal resource name. Prefixed ACLs are with the wildcard ones, under that name. */
+    private final PSortedMap<String, PSortedMap<String, PSortedSet<Acl>>> acls;
+
+    private final int aclCount;
+
+    private SecurityImage(
+            PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser,
+            PSortedMap<String, PSortedMap<String, PSortedSet<Acl>>> acls,
+            int aclCount) {
+        this.verifiersByUser = verifiersByUser;
+        this.acls = acls;
+        this.aclCount = aclCount;
+    }
+
+    public Set<String> getUserNames() {
+        return verifiersByUser.keySet();
+    }
+
+    /** Returns the verifiers by SASL mechanism name; the map is empty for an unknown user. */
+    public Map<String, ScramVerifier> getVerifiers(String userName) {
+        return verifiersByUser.getOrDefault(userName, Map.of());
+    }
+
+    public int getAclCount() {
+        return aclCount;
+    }
+
+    public Stream<Acl> streamAcls() {
+        return acls.keySet().stream().flatMap(this::streamAcls);
+    }
+
+    public Stream<Acl> streamAcls(String principal) {
+        return getBuckets(principal).values().stream().flatMap(Set::stream);
+    }
+
+    /** Returns the ACLs with this literal name; for {@link Acl#WILDCARD}, also all prefixed ones. */
+    public Set<Acl> getAcls(String principal, String resourceName) {
+        return getBuckets(principal).getOrDefault(resourceName, TreePSet.empty());
+    }
+
+    public boolean containsAcl(Acl acl) {
+        return getAcls(acl.principal(), getBucketName(acl)).contains(acl);
+    }
+
+    SecurityImage putUser(String userName, Map<String, ScramVerifier> verifiers) {
+        return new SecurityImage(
+                verifiers.isEmpty()
+                        ? verifiersByUser.minus(userName)
+                        : verifiersByUser.plus(userName, TreePMap.from(verifiers)),
+                acls,
+                aclCount);
+    }
+
+    SecurityImage setAclPresent(Acl acl, boolean present) {
+        PSortedMap<String, PSortedSet<Acl>> buckets = getBuckets(acl.principal());
+        String bucketName = getBucketName(acl);
+        PSortedSet<Acl> oldBucket = buckets.getOrDefault(bucketName, TreePSet.empty());
+        PSortedSet<Acl> bucket = present ? oldBucket.plus(acl) : oldBucket.minus(acl);
+        buckets = bucket.isEmpty() ? buckets.minus(bucketName) : buckets.plus(bucketName, bucket);
+        return new SecurityImage(
+                verifiersByUser,
+                buckets.isEmpty() ? acls.minus(acl.principal()) : acls.plus(acl.principal(), buckets),
+                aclCount + bucket.size() - oldBucket.size());
+    }
+
+    void addRecords(List<MetadataRecord> records) {
+        verifiersByUser.forEach((userName, verifiers) -> records.add(new MetadataRecord.PutUser(userName, verifiers)));
+        streamAcls().forEach(acl -> records.add(new MetadataRecord.PutAcl(acl)));
+    }
+
+    private PSortedMap<String, PSortedSet<Acl>> getBuckets(String principal) {
+        return acls.getOrDefault(principal, TreePMap.empty());
+    }
+
+    private static String getBucketName(Acl acl) {
+        return acl.prefixed() ? Acl.WILDCARD : acl.resourceName();
+    }
+}

@@ -1,0 +1,155 @@
+package io.epochlog.server.security;
+
+import static io.epochlog.server.config.SecurityCatalog.BOOTSTRAP_PASSWORD_FILE;
+import static io.epochlog.server.config.SecurityCatalog.BOOTSTRAP_USER;
+import static io.epochlog.server.config.SecurityCatalog.CLIENT_CA_FILE;
+import static io.epochlog.server.config.SecurityCatalog.CLIENT_CERTIFICATE_FILE;
+import static io.epochlog.server.config.SecurityCatalog.CLIENT_KEY_FILE;
+import static io.epochlog.server.config.SecurityCatalog.PEER_CA_FILE;
+import static io.epochlog.server.config.SecurityCatalog.PEER_CERTIFICATE_FILE;
+import static io.epochlog.server.config.SecurityCatalog.PEER_KEY_FILE;
+import static io.epochlog.server.config.SecurityCatalog.SASL_MECHANISMS;
+import static io.epochlog.server.config.SecurityCatalog.SUPER_USERS;
+
+import io.epochlog.kafka.SecuritySettings;
+import io.epochlog.server.config.NodeConfig;
+import io.epochlog.server.config.Setting;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's TLS contexts and authentication settings, loaded once at its start. TLS comes from BoringSSL, which takes
+ * less CPU than the JDK's implementation (journal/security.md).
+ */
+public record NodeSecurity(
+        @Nullable PeerTls peerTls, @Nullable TlsContext clientTls, SecuritySettings settings) {
+    private static final String TLS_1_2 = "TLSv1.2";
+    private static final String TLS_1_3 = "TLSv1.3";
+    /** Only authenticated encryption with forward secrecy. */
+    private static final List<String> CLIENT_CIPHERS = List.of(
+            "TLS_AES_128_GCM_SHA256",
+            "TLS_AES_256_GCM_SHA384",
+            "TLS_CHACHA20_POLY1305_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+            "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
+
+    /** Reads the files that {@code config} names. A controller has no clients, and reads only the peer files. */
+    public static NodeSecurity load(NodeConfig config) {
+        SecurityFiles files = new SecurityFiles(config);
+        PeerTls peerTls = config.getValue(PEER_CERTIFICATE_FILE).isPresent() ? loadPeerTls(files) : null;
+        if (!config.isBroker()) {
+            return new NodeSecurity(peerTls, null, SecuritySettings.DISABLED);
+        }
+        String bootstrapUser = config.getValue(BOOTSTRAP_USER);
+        return new NodeSecurity(
+                peerTls,
+                config.getValue(CLIENT_CERTIFICATE_FILE).isPresent() ? loadClientTls(files) : null,
+                new SecuritySettings(
+                        config.authenticatesClients(),
+                        config.getValue(SASL_MECHANISMS),
+                        config.getValue(SUPER_USERS),
+                        bootstrapUser.isEmpty()
+                                ? Map.of()
+                                : Map.of(
+                                        bootstrapUser,
+                                        SecuritySettings.createVerifiers(
+                                                files.readPassword(BOOTSTRAP_PASSWORD_FILE)))));
+    }
+
+    private static PeerTls loadPeerTls(SecurityFiles files) {
+        List<X509Certificate> chain = files.readChain(PEER_CERTIFICATE_FILE);
+        int nodeId = files.config().getNodeId();
+        if (!PeerTls.isIssuedToNode(chain.getFirst(), nodeId)) {
+            throw files.createError(
+                    PEER_CERTIFICATE_FILE,
+                    "has subject=%s, but node.id=%d needs CN=%s%d"
+                            .formatted(
+                                    chain.getFirst().getSubjectX500Principal().getName(),
+                                    nodeId,
+                                    PeerTls.NAME_PREFIX,
+                                    nodeId));
+        }
+        PrivateKey key = files.readKey(PEER_KEY_FILE, chain.getFirst());
+        List<X509Certificate> authorities = files.readCertificates(PEER_CA_FILE);
+        if (chain.stream().noneMatch(certificate -> isTrustedBy(certificate, authorities))) {
+            throw files.createError(PEER_CERTIFICATE_FILE, "was not issued by an authority in " + PEER_CA_FILE.key());
+        }
+        return new PeerTls(
+                buildContext(
+                        files,
+                        PEER_CERTIFICATE_FILE,
+                        SslContextBuilder.forServer(key, chain)
+                                .trustManager(authorities)
+                                .clientAuth(ClientAuth.REQUIRE)
+                                .protocols(TLS_1_3)),
+                // PeerTls checks the node ID in place of the host name.
+                buildContext(
+                        files,
+                        PEER_CERTIFICATE_FILE,
+                        SslContextBuilder.forClient()
+                                .keyManager(key, chain)
+                                .trustManager(authorities)
+                                .endpointIdentificationAlgorithm(null)
+                                .protocols(TLS_1_3)));
+    }
+
+    private static TlsContext loadClientTls(SecurityFiles files) {
+        NodeConfig config = files.config();
+        List<X509Certificate> chain = files.readChain(CLIENT_CERTIFICATE_FILE);
+        SslContextBuilder builder = SslContextBuilder.forServer(files.readKey(CLIENT_KEY_FILE, chain.getFirst()), chain)
+                .protocols(TLS_1_3, TLS_1_2)
+                .ciphers(CLIENT_CIPHERS);
+        if (config.getValue(CLIENT_CA_FILE).isPresent()) {
+            List<X509Certificate> authorities = files.readCertificates(CLIENT_CA_FILE);
+            List<X509Certificate> peerAuthorities =
+                    config.getValue(PEER_CA_FILE).isPresent() ? files.readCertificates(PEER_CA_FILE) : List.of();
+            if (authorities.stream().anyMatch(authority -> isTrustedBy(authority, peerAuthorities))) {
+                throw files.createError(
+                        CLIENT_CA_FILE,
+                        "holds an authority that " + PEER_CA_FILE.key()
+                                + " trusts, so a client certificate could pose as a node; use a separate authority for nodes");
+            }
+            builder.trustManager(authorities)
+                    .clientAuth(config.getValue(SASL_MECHANISMS).isEmpty() ? ClientAuth.REQUIRE : ClientAuth.OPTIONAL);
+        }
+        return buildContext(files, CLIENT_CERTIFICATE_FILE, builder);
+    }
+
+    private static TlsContext buildContext(
+            SecurityFiles files, Setting<Optional<Path>> certificateFile, SslContextBuilder builder) {
+        try {
+            return new TlsContext(
+                    builder.sslProvider(SslProvider.valueOf(System.getProperty("tls.provider", "OPENSSL")))
+                            .build());
+        } catch (SSLException failure) {
+            throw files.createError(certificateFile, "cannot be used for TLS: " + failure.getMessage());
+        }
+    }
+
+    private static boolean isTrustedBy(X509Certificate certificate, List<X509Certificate> authorities) {
+        return authorities.stream()
+                .anyMatch(authority -> authority.getPublicKey().equals(certificate.getPublicKey())
+                        || isSignedBy(certificate, authority));
+    }
+
+    private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
+    }
+}
