@@ -4,11 +4,14 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +29,10 @@ public final class CommittedLog {
     private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
     private final NavigableMap<Long, Long> offsetsByRecordId = new TreeMap<>();
     private final Map<Integer, Long> highWatermarksByEpoch = new TreeMap<>();
+    /** The history of the latest leader that committed. Unlike the batches, it has no gaps. */
+    private final EpochHistory committedHistory = new EpochHistory();
+
     private long endOffset;
-    private int commitEpoch = -1;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
 
@@ -58,8 +63,12 @@ public final class CommittedLog {
         highestLogStartOffset = Math.max(highestLogStartOffset, offset);
     }
 
-    public void recordCommit(int epoch, long highWatermark) {
-        commitEpoch = Math.max(commitEpoch, epoch);
+    public void recordCommit(EpochHistory leaderHistory, long highWatermark) {
+        int epoch = leaderHistory.getLastEpoch();
+        if (epoch > committedHistory.getLastEpoch()) {
+            committedHistory.removeEntriesAbove(-1);
+            leaderHistory.getEntries().forEach(committedHistory::addEntry);
+        }
         endOffset = Math.max(endOffset, highWatermark);
         highWatermarksByEpoch.merge(epoch, highWatermark, Math::max);
     }
@@ -77,7 +86,7 @@ public final class CommittedLog {
 
     /** Checks that a leader whose epoch has started holds everything that was committed up to that epoch (P1). */
     public void checkLeader(int brokerId, PartitionLog log) {
-        if (log.getEndPosition().epoch() >= commitEpoch && findCommonEndOffset(log) < endOffset) {
+        if (log.getEndPosition().epoch() >= committedHistory.getLastEpoch() && findCommonEndOffset(log) < endOffset) {
             throw createViolation(
                     "P1",
                     "leader=" + brokerId + " with history="
@@ -166,19 +175,14 @@ public final class CommittedLog {
         }
     }
 
-    /** Returns how far {@code log} agrees with the committed batches. Equal epochs at one offset imply equal prefixes. */
+    /** Returns the first committed offset at which {@code log} ends or has another epoch than the committed history. */
     private long findCommonEndOffset(PartitionLog log) {
         long limit = Math.min(endOffset, log.getLogEndOffset());
-        boolean diverged = false;
-        for (Map.Entry<Long, Batch> entry :
-                batchesByOffset.headMap(limit, false).descendingMap().entrySet()) {
-            Batch batch = entry.getValue();
-            if (log.getEpochHistory().findEpochAt(entry.getKey()) == batch.epoch()) {
-                return diverged ? batch.endOffset() : limit;
-            }
-            diverged = true;
-        }
-        return diverged ? 0 : limit;
+        EpochHistory history = log.getEpochHistory();
+        return Stream.concat(history.getEntries().stream(), committedHistory.getEntries().stream())
+                .mapToLong(EpochEntry::startOffset)
+                .filter(offset -> history.findEpochAt(offset) != committedHistory.findEpochAt(offset))
+                .reduce(limit, Math::min);
     }
 
     private record Batch(int epoch, long endOffset, ByteBuffer bytes) {}

@@ -38,7 +38,11 @@ public final class ReplicaChecker {
     public void checkAllReplicas() {
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             if (!broker.node().isServing()) {
-                views.remove(broker.getBrokerId());
+                BrokerView lastView = views.remove(broker.getBrokerId());
+                if (lastView != null && lastView.broker().equals(broker)) {
+                    // One WAL frame can both commit a batch and, by recording damage, end the incarnation.
+                    lastView.replicas().values().forEach(ObservedReplica::checkState);
+                }
                 continue;
             }
             BrokerView view = views.get(broker.getBrokerId());
@@ -48,6 +52,7 @@ public final class ReplicaChecker {
                 views.put(broker.getBrokerId(), view);
             }
             for (ObservedReplica replica : view.replicas().values()) {
+                replica.leader = broker.node().getReplicas().findLeader(replica.log.getPartitionId());
                 replica.checkState();
             }
         }
@@ -162,6 +167,10 @@ public final class ReplicaChecker {
         @Nullable
         PartitionState state;
 
+        @Nullable
+        PartitionLeader leader;
+
+        private int checkedCommitEpoch = -1;
         private LogPosition end;
         private LogPosition durable = LogPosition.EMPTY;
         private long verifiedOffset;
@@ -181,9 +190,15 @@ public final class ReplicaChecker {
             LogPosition newEnd = log.getEndPosition();
             LogPosition newDurable = log.getDurablePosition();
             committed.recordLogStart(log.getLogStartOffset());
-            if (newEnd.equals(end) && newDurable.equals(durable) && log.getHighWatermark() == verifiedOffset) {
+            // After a forced election, an epoch can commit at a high watermark that the leader had before.
+            int commitEpoch = leader != null && leader.isEpochCommitted() ? leader.getEpoch() : -1;
+            if (newEnd.equals(end)
+                    && newDurable.equals(durable)
+                    && log.getHighWatermark() == verifiedOffset
+                    && commitEpoch == checkedCommitEpoch) {
                 return;
             }
+            checkedCommitEpoch = commitEpoch;
             if (newEnd.compareTo(end) < 0) {
                 recordEvent("truncates from " + end + " to " + newEnd);
                 if (Objects.requireNonNull(state).lastForcedEpoch() < 0) {
@@ -196,7 +211,6 @@ public final class ReplicaChecker {
                     .durableOffsets
                     .computeIfAbsent(durable.epoch(), epoch -> new HashMap<>())
                     .merge(broker.getBrokerId(), durable.offset(), Math::max);
-            PartitionLeader leader = broker.node().getReplicas().findLeader(log.getPartitionId());
             if (leader != null && leader.getEpoch() == end.epoch()) {
                 checkLeader(leader);
             }
@@ -224,7 +238,7 @@ public final class ReplicaChecker {
                     throw committed.createViolation(
                             "P1", name + " committed offset=" + highWatermark + " with durableOffsets=" + offsets);
                 }
-                committed.recordCommit(leader.getEpoch(), highWatermark);
+                committed.recordCommit(log.getEpochHistory(), highWatermark);
             }
         }
 

@@ -53,6 +53,10 @@ final class BrokerConnection implements ClientConnection {
         return closedAtClient;
     }
 
+    SimulatedBroker getBroker() {
+        return broker;
+    }
+
     void sendRequest(ApiMessage request, short version, ResponseHandler<ApiMessage> handler) {
         ApiKeys apiKey = ApiKeys.forId(request.apiKey());
         Call call = new Call(

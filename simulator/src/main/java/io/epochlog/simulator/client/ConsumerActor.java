@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -324,8 +325,12 @@ public final class ConsumerActor extends ClientActor {
                 expectedOffset = BatchHeader.getEndOffset(batches, index);
             }
             // A forced leader may serve its own committed prefix before any leader has confirmed it here.
-            boolean confirmed = expectedOffset <= committed.getEndOffset();
-            if (expectedOffset > highWatermark || (!confirmed && committed.getForcedEpoch() < 0)) {
+            int forcedEpoch = Objects.requireNonNull(
+                            broker.node().getController().getImage().findPartition(partitionId))
+                    .lastForcedEpoch();
+            boolean confirmed = expectedOffset <= committed.getEndOffset() && forcedEpoch <= committed.getForcedEpoch();
+            if (expectedOffset > highWatermark
+                    || (!confirmed && Math.max(forcedEpoch, committed.getForcedEpoch()) < 0)) {
                 throw committed.createViolation(
                         "P2", "a fetch returned records up to offset=" + expectedOffset + ", above the high watermark");
             }

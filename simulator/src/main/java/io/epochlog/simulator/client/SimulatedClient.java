@@ -92,8 +92,13 @@ public final class SimulatedClient {
     public <R extends ApiMessage> void sendRequest(
             int brokerId, ApiMessage request, int version, ResponseHandler<R> handler) {
         BrokerConnection connection = connections.get(brokerId);
+        SimulatedBroker broker = cluster.findBroker(brokerId);
+        if (connection != null && !unreliable && broker != null && !broker.equals(connection.getBroker())) {
+            // A restarted host resets a half-open connection at its first use, and a stock client then reconnects.
+            simulation.scheduleMs(1, connection::abort);
+            connection = null;
+        }
         if (connection == null || connection.isClosed()) {
-            SimulatedBroker broker = cluster.findBroker(brokerId);
             if (broker == null) {
                 simulation.scheduleMs(1, () -> handler.handleResponse(null));
                 return;

@@ -7,6 +7,8 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.LogStore;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.StorageSettings;
@@ -31,7 +33,7 @@ final class CommittedLogTest {
     void commitTwoRecords() {
         committed.recordBatches(createBatch(1, 0, 10), "broker=0");
         committed.recordBatches(createBatch(1, 1, 11), "broker=0");
-        committed.recordCommit(1, 2);
+        committed.recordCommit(createHistory(), 2);
     }
 
     @Test
@@ -97,6 +99,23 @@ final class CommittedLogTest {
         assertThat(committed.getEndOffset()).isEqualTo(1);
         committed.recordBatches(createBatch(2, 1, 12), "broker=1");
         assertViolation(() -> committed.recordBatches(createBatch(2, 0, 13), "broker=1"), "P2", "other bytes");
+    }
+
+    @Test
+    void detectsDivergenceAmongBatchesThatItNeverSaw() throws IOException {
+        committed.recordCommit(createHistory(), 3);
+        PartitionLog log = createLeaderLog(2);
+        log.append(createBatch(2, 2, 13));
+
+        assertViolation(() -> committed.checkLeader(1, log), "P1", "lacks records committed up to offset=3");
+        committed.applyForcedElection(2, log);
+        assertThat(committed.getEndOffset()).isEqualTo(2);
+    }
+
+    private static EpochHistory createHistory() {
+        EpochHistory history = new EpochHistory();
+        history.addEntry(new EpochEntry(1, 0));
+        return history;
     }
 
     /** Returns a log with the first {@code recordCount} committed records, which has started epoch 2. */
