@@ -1,0 +1,156 @@
+package io.epochlog.systemtests.history;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the clients of one recording, each on its own thread, then reads the whole topic once more. */
+final class HistoryRecorder {
+    /** The consumer that has no group and never commits, so that its stalls are those of the partitions. */
+    static final String TAIL_CLIENT = "tail";
+
+    private static final List<String> GROUP_PROTOCOLS = List.of("classic", "consumer");
+    private static final int PRODUCER_COUNT = 4;
+    private static final long QUERY_INTERVAL_MS = 200;
+    private static final long MEMBER_LIFETIME_NS = TimeUnit.SECONDS.toNanos(9);
+
+    private final Workload workload;
+    private final HistoryFile history;
+    private final OffsetObserver observer;
+    private final List<Thread> readerThreads = new ArrayList<>();
+    private volatile long @Nullable [] finalEndOffsets;
+    private volatile boolean isStopped;
+
+    private interface Task {
+        void run() throws Exception;
+    }
+
+    private HistoryRecorder(Workload workload, HistoryFile history, Admin admin) {
+        this.workload = workload;
+        this.history = history;
+        this.observer = new OffsetObserver(workload, history, admin);
+    }
+
+    /** Creates the topic and records its history. {@code onStart} runs on the calling thread during the load. */
+    static void recordHistory(Workload workload, Path file, Runnable onStart) throws Exception {
+        try (Admin admin = Admin.create(workload.createClientConfig("observer"));
+                HistoryFile history = new HistoryFile(file)) {
+            admin.createTopics(List.of(new NewTopic(workload.topic(), workload.partitionCount(), (short) 3)))
+                    .all()
+                    .get();
+            new HistoryRecorder(workload, history, admin).runClients(onStart);
+        }
+    }
+
+    private void runClients(Runnable onStart) throws Exception {
+        try {
+            startReaders();
+            List<Thread> producerThreads = new ArrayList<>();
+            for (int index = 0; index < PRODUCER_COUNT; index++) {
+                RecordingProducer producer = new RecordingProducer(workload, history, index, PRODUCER_COUNT);
+                producerThreads.add(startClient("producer-" + index, producer::produceRecords));
+            }
+            onStart.run();
+            joinThreads(producerThreads);
+            readFinalState();
+        } finally {
+            isStopped = true;
+            joinThreads(readerThreads);
+        }
+        history.appendEvent(Event.Type.END, "recorder", -1, -1);
+    }
+
+    private void startReaders() {
+        readerThreads.add(startClient(
+                TAIL_CLIENT,
+                () -> new RecordingConsumer(workload, history, TAIL_CLIENT)
+                        .readPartitions(Event.Type.FETCH, offsets -> isStopped || hasReachedEnd(offsets))));
+        startQueries("observer", () -> observer.queryEndOffsets("observer"));
+        for (String protocol : GROUP_PROTOCOLS) {
+            startQueries(protocol + "/observer", () -> observer.queryCommittedOffsets(protocol, "observer"));
+            String client = protocol + "/permanent";
+            readerThreads.add(startClient(
+                    client,
+                    () -> new RecordingConsumer(workload, history, client).consumeInGroup(protocol, () -> isStopped)));
+            readerThreads.add(startClient(protocol + "/transient", () -> runTransientMembers(protocol)));
+        }
+    }
+
+    /** Joins and leaves repeatedly, so that the group resumes from its committed offsets during the faults. */
+    private void runTransientMembers(String protocol) {
+        for (int index = 0; !isStopped; index++) {
+            long startNs = System.nanoTime();
+            new RecordingConsumer(workload, history, protocol + "/transient-" + index)
+                    .consumeInGroup(
+                            protocol,
+                            () -> isStopped
+                                    || (finalEndOffsets == null && System.nanoTime() - startNs > MEMBER_LIFETIME_NS));
+        }
+    }
+
+    private void readFinalState() throws InterruptedException, ExecutionException, TimeoutException {
+        long deadlineNs = System.nanoTime() + Workload.RECOVERY_TIMEOUT.toNanos();
+        Optional<long[]> endOffsets;
+        while ((endOffsets = observer.queryEndOffsets("final")).isEmpty()) {
+            waitForRetry(deadlineNs, "the end offsets");
+        }
+        finalEndOffsets = endOffsets.get();
+        new RecordingConsumer(workload, history, "final")
+                .readPartitions(
+                        Event.Type.FINAL_READ, offsets -> hasReachedEnd(offsets) || System.nanoTime() - deadlineNs > 0);
+        for (String protocol : GROUP_PROTOCOLS) {
+            while (observer.queryCommittedOffsets(protocol, "final")
+                    .filter(this::hasReachedEnd)
+                    .isEmpty()) {
+                waitForRetry(deadlineNs, "group " + protocol + " to commit the end offsets");
+            }
+        }
+        while (readerThreads.getFirst().isAlive()) {
+            waitForRetry(deadlineNs, "client " + TAIL_CLIENT + " to reach the end offsets");
+        }
+    }
+
+    private boolean hasReachedEnd(long[] offsets) {
+        return Arrays.equals(offsets, finalEndOffsets);
+    }
+
+    private static void waitForRetry(long deadlineNs, String condition) throws InterruptedException, TimeoutException {
+        if (System.nanoTime() - deadlineNs > 0) {
+            throw new TimeoutException("waited " + Workload.RECOVERY_TIMEOUT + " for " + condition);
+        }
+        Thread.sleep(QUERY_INTERVAL_MS);
+    }
+
+    private void startQueries(String client, Task query) {
+        readerThreads.add(startClient(client, () -> {
+            while (!isStopped) {
+                query.run();
+                Thread.sleep(QUERY_INTERVAL_MS);
+            }
+        }));
+    }
+
+    private Thread startClient(String client, Task task) {
+        return Thread.ofPlatform().name(client).daemon().start(() -> {
+            try {
+                task.run();
+            } catch (Exception e) {
+                history.appendError(client, -1, e);
+            }
+        });
+    }
+
+    private static void joinThreads(List<Thread> threads) throws InterruptedException {
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+}
