@@ -28,9 +28,6 @@ final class Follower implements Role {
     private final PartitionState state;
     private Phase phase;
 
-    /** Whether the session has this follower in its list of changed positions. */
-    boolean positionPending;
-
     Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
         this.context = context;
         this.session = session;
@@ -44,13 +41,6 @@ final class Follower implements Role {
     @Override
     public int getEpoch() {
         return state.epoch();
-    }
-
-    @Override
-    public void handleDurablePosition() {
-        if (phase instanceof Fetching) {
-            session.reportPosition(this);
-        }
     }
 
     @Override
@@ -70,15 +60,6 @@ final class Follower implements Role {
                     handle, log.getPartitionId(), getEpoch(), search.listLookupEpochs()));
         } else if (phase instanceof Fetching) {
             starts.add(new FollowerMessage.FetchStart(handle, log.getPartitionId(), getEpoch(), log.getEndPosition()));
-            session.reportPosition(this);
-        }
-    }
-
-    /** R5: reports only what is durable. */
-    void addPosition(List<FollowerMessage.DurablePosition> positions) {
-        if (phase instanceof Fetching) {
-            LogPosition position = log.getDurablePosition();
-            positions.add(new FollowerMessage.DurablePosition(handle, position.epoch(), position.offset()));
         }
     }
 

@@ -78,14 +78,6 @@ final class FollowerSession {
         }
     }
 
-    void reportPosition(Follower follower) {
-        if (link != null && !follower.positionPending) {
-            follower.positionPending = true;
-            link.reporters.add(follower);
-            fetchTask.requestRun();
-        }
-    }
-
     void handleTick() {
         long nowMs = context.clock().getActiveMs();
         if (link != null && nowMs - link.lastReceiveMs > context.settings().stallTimeoutMs() * 3 / 2) {
@@ -102,7 +94,7 @@ final class FollowerSession {
     void disconnect() {
         if (link != null) {
             link.connection.close();
-            link.reporters.forEach(follower -> follower.positionPending = false);
+
             link = null;
         }
     }
@@ -125,10 +117,11 @@ final class FollowerSession {
     private final class Link implements PeerListener {
         private final PeerConnection connection;
         private final Set<Follower> requesters = new LinkedHashSet<>();
-        private final List<Follower> reporters = new ArrayList<>();
+
         private final List<FollowerMessage.Departure> departures = new ArrayList<>();
         private ByteArrayOutputStream snapshotBytes = new ByteArrayOutputStream(0);
-        private long receivedBytes;
+        private long responseCount;
+        private long durableResponseCount;
         private long durableLiveBytes;
         private long durableCatchUpBytes;
         private long liveLimitBytes;
@@ -176,21 +169,23 @@ final class FollowerSession {
                     follower.handleData(data);
                 }
             }
-            long liveBytes = response.liveBytes();
-            long catchUpBytes = response.catchUpBytes();
-            if (liveBytes + catchUpBytes != receivedBytes) {
-                receivedBytes = liveBytes + catchUpBytes;
-                context.store().awaitDurable(() -> {
-                    durableLiveBytes = liveBytes;
-                    durableCatchUpBytes = catchUpBytes;
-                    fetchTask.requestRun();
-                });
-            }
+            acknowledgeWhenDurable(++responseCount, response.liveBytes(), response.catchUpBytes());
             if (response.probeSequence() != probeSequence) {
                 probeSequence = response.probeSequence();
                 fetchDue = true;
                 fetchTask.requestRun();
             }
+        }
+
+        /** R5: a response is acknowledged only once it is durable. */
+        private void acknowledgeWhenDurable(long responseNumber, long liveBytes, long catchUpBytes) {
+            context.store().awaitDurable(() -> {
+                durableResponseCount = Math.max(durableResponseCount, responseNumber);
+                durableLiveBytes = Math.max(durableLiveBytes, liveBytes);
+                durableCatchUpBytes = Math.max(durableCatchUpBytes, catchUpBytes);
+                fetchDue = true;
+                fetchTask.requestRun();
+            });
         }
 
         private void handleSnapshotPart(LeaderMessage.SnapshotPart part) {
@@ -213,21 +208,24 @@ final class FollowerSession {
         private void sendFetch() {
             List<FollowerMessage.EpochLookup> lookups = new ArrayList<>();
             List<FollowerMessage.FetchStart> starts = new ArrayList<>();
-            List<FollowerMessage.DurablePosition> positions = new ArrayList<>();
+
             requesters.forEach(follower -> follower.addRequest(lookups, starts));
-            for (Follower follower : reporters) {
-                follower.positionPending = false;
-                follower.addPosition(positions);
-            }
+
             boolean creditGranted = grantCredit();
-            if (fetchDue || creditGranted || !requesters.isEmpty() || !positions.isEmpty() || !departures.isEmpty()) {
+            if (fetchDue || creditGranted || !requesters.isEmpty() || !departures.isEmpty()) {
                 connection.send(FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
-                        departures, lookups, starts, positions, liveLimitBytes, catchUpLimitBytes, probeSequence)));
+                        departures,
+                        lookups,
+                        starts,
+                        durableResponseCount,
+                        liveLimitBytes,
+                        catchUpLimitBytes,
+                        probeSequence)));
                 lastSendMs = context.clock().getActiveMs();
             }
             fetchDue = false;
             requesters.clear();
-            reporters.clear();
+
             departures.clear();
         }
 

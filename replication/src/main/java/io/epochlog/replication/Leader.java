@@ -55,6 +55,7 @@ final class Leader implements Role, PartitionLeader {
         isr = new InSyncSet(context, log, state);
         appends = new AppendQueue(leaderSet, this);
         logStartBarrier = log.getLogEndOffset();
+        log.setDurabilityListener(this::advanceHighWatermark);
     }
 
     @Override
@@ -149,14 +150,10 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
-    public void handleDurablePosition() {
-        advanceHighWatermark();
-    }
-
-    @Override
     public void close(int knownEpoch) {
         if (!ended) {
             ended = true;
+            log.setDurabilityListener(null);
             leaderSet.removeLeader(this);
             isr.close();
             interruptRequests();

@@ -5,7 +5,6 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.FollowerMessage.Departure;
-import io.epochlog.replication.protocol.FollowerMessage.DurablePosition;
 import io.epochlog.replication.protocol.FollowerMessage.EpochLookup;
 import io.epochlog.replication.protocol.FollowerMessage.FetchStart;
 import io.epochlog.replication.protocol.LeaderMessage;
@@ -43,7 +42,9 @@ final class LeaderSession {
     private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<PartitionId, EpochLookup> waitingLookups = new LinkedHashMap<>();
     private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
+    private final Deque<SentPosition> sentPositions = new ArrayDeque<>();
     private List<EpochAnswer> unsentAnswers = new ArrayList<>();
+    private long sentResponseCount;
     private long sentProbeSequence;
     private boolean responseDue;
     private long lastContactMs;
@@ -82,6 +83,11 @@ final class LeaderSession {
         subscriptions.remove(handle);
     }
 
+    /** Notes that the follower holds {@code position} once the next response is durable there. */
+    void recordSentPosition(Subscription subscription, LogPosition position) {
+        sentPositions.add(new SentPosition(sentResponseCount + 1, subscription, position));
+    }
+
     /** Runs {@code onAnswer} once the follower has answered a message that is sent after this call. */
     void sendProbe(Runnable onAnswer) {
         pendingProbes.add(new PendingProbe(sentProbeSequence + 1, onAnswer));
@@ -118,6 +124,7 @@ final class LeaderSession {
                         scheduler.getCatchUpBytes(),
                         sentProbeSequence));
         connection.send(writer.toBuffer());
+        sentResponseCount++;
         unsentAnswers = new ArrayList<>();
         responseDue = false;
         lastSendMs = context.clock().getActiveMs();
@@ -163,7 +170,7 @@ final class LeaderSession {
             leaderSet.recordWaitingLookups();
         }
         fetch.starts().forEach(this::handleStart);
-        fetch.positions().forEach(this::handlePosition);
+        handleDurableResponses(fetch.durableResponseCount());
         scheduler.setLimits(fetch.liveLimitBytes(), fetch.catchUpLimitBytes());
         long answeredSequence = Math.min(fetch.probeSequence(), sentProbeSequence);
         while (!pendingProbes.isEmpty() && pendingProbes.getFirst().sequence() <= answeredSequence) {
@@ -219,12 +226,18 @@ final class LeaderSession {
         Subscription subscription = new Subscription(this, start.handle(), leader, start.position());
         subscriptions.put(start.handle(), subscription);
         subscription.requestRecords();
+        recordSentPosition(subscription, start.position());
+        requestResponse();
     }
 
-    private void handlePosition(DurablePosition position) {
-        Subscription subscription = subscriptions.get(position.handle());
-        if (subscription != null) {
-            subscription.handleDurablePosition(new LogPosition(position.epoch(), position.offset()));
+    private void handleDurableResponses(long responseCount) {
+        if (responseCount > sentResponseCount) {
+            throw new MalformedDataException(
+                    "durableResponseCount=" + responseCount + " exceeds sentResponseCount=" + sentResponseCount);
+        }
+        while (!sentPositions.isEmpty() && sentPositions.getFirst().responseNumber() <= responseCount) {
+            SentPosition sent = sentPositions.removeFirst();
+            sent.subscription().handleDurablePosition(sent.position());
         }
     }
 
@@ -232,6 +245,8 @@ final class LeaderSession {
         responseDue = true;
         leaderSet.requestSend();
     }
+
+    private record SentPosition(long responseNumber, Subscription subscription, LogPosition position) {}
 
     private record PendingProbe(long sequence, Runnable onAnswer) {}
 

@@ -28,13 +28,12 @@ final class Replica {
 
     void beginRole(Role newRole) {
         role = newRole;
-        log.setDurabilityListener(newRole::handleDurablePosition);
     }
 
     void closeRole(int knownEpoch) {
         Role closedRole = role;
         role = null;
-        log.setDurabilityListener(() -> {});
+
         if (closedRole != null) {
             closedRole.close(knownEpoch);
         }

@@ -10,8 +10,6 @@ sealed interface Role permits Leader, Follower, RecoveryCandidate {
     /** Applies a change within the epoch. */
     default void handleMetadata(Topic topic, PartitionState state) {}
 
-    default void handleDurablePosition() {}
-
     /** Ends the role; {@code knownEpoch} is the partition's latest epoch. The role never changes the log again. */
     void close(int knownEpoch);
 }

@@ -2,7 +2,6 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.replication.protocol.LeaderMessage.PartitionData;
-import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
@@ -80,11 +79,9 @@ final class Subscription {
     }
 
     void handleDurablePosition(LogPosition position) {
-        if (position.epoch() > cursorEpoch || position.offset() > cursorOffset) {
-            throw new MalformedDataException("durable position=" + position + " of partition=" + log.getPartitionId()
-                    + " is past what was sent, " + new LogPosition(cursorEpoch, cursorOffset));
+        if (!closed) {
+            leader.handleFollowerPosition(progress, position);
         }
-        leader.handleFollowerPosition(progress, position);
     }
 
     void requestRecords() {
@@ -158,7 +155,7 @@ final class Subscription {
             next = log.getEpochHistory().findNextEntry(cursorEpoch);
         }
         if (!startedEpochs.isEmpty()) {
-            lane.sendData(createData(startedEpochs, NO_BATCHES));
+            sendEntries(lane, startedEpochs, NO_BATCHES);
         }
         return next == null ? log.getLogEndOffset() : next.startOffset();
     }
@@ -170,7 +167,7 @@ final class Subscription {
             return;
         }
         cursorOffset = BatchHeader.findEndOffset(batches);
-        lane.sendData(createData(List.of(), batches));
+        sendEntries(lane, List.of(), batches);
         endTurn();
     }
 
@@ -195,6 +192,11 @@ final class Subscription {
                 session.sendSnapshot(handle, snapshot);
             }
         });
+    }
+
+    private void sendEntries(SendScheduler.Lane lane, List<Integer> startedEpochs, ByteBuffer batches) {
+        lane.sendData(createData(startedEpochs, batches));
+        session.recordSentPosition(this, new LogPosition(cursorEpoch, cursorOffset));
     }
 
     private PartitionData createData(List<Integer> startedEpochs, ByteBuffer batches) {

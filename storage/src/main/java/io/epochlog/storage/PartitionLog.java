@@ -32,8 +32,8 @@ public interface PartitionLog {
      */
     LogPosition getDurablePosition();
 
-    /** Sets what runs, never inside a call to the store, after the durable position has changed. */
-    void setDurabilityListener(Runnable listener);
+    /** Sets what runs, never inside a call to the store, as later changes of this log become durable. */
+    void setDurabilityListener(@Nullable Runnable listener);
 
     /** Returns a live view. */
     EpochHistory getEpochHistory();

@@ -21,7 +21,6 @@ final class WalPartitionLog implements PartitionLog {
     private final PartitionId partitionId;
     private final ProducerTracker producers;
     private final DurabilityTracker durability;
-    private Runnable durabilityListener = () -> {};
 
     WalPartitionLog(StoreContext context, StoreJournal journal, LogState log) {
         this.context = context;
@@ -29,11 +28,7 @@ final class WalPartitionLog implements PartitionLog {
         this.log = log;
         partitionId = log.getPartitionId();
         producers = new ProducerTracker(context, journal.getState(), log, damage -> journal.reportDamage(log, damage));
-        durability = new DurabilityTracker(journal.getWal(), log.getEndPosition(), () -> {
-            if (!log.isDeleted()) {
-                durabilityListener.run();
-            }
-        });
+        durability = new DurabilityTracker(journal.getWal(), log.getEndPosition());
     }
 
     @Override
@@ -67,8 +62,15 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void setDurabilityListener(Runnable listener) {
-        durabilityListener = listener;
+    public void setDurabilityListener(@Nullable Runnable listener) {
+        durability.setListener(
+                listener == null
+                        ? null
+                        : () -> {
+                            if (!log.isDeleted()) {
+                                listener.run();
+                            }
+                        });
     }
 
     @Override

@@ -20,6 +20,8 @@ public sealed interface FollowerMessage {
     /**
      * Everything that changed since the previous fetch. The leader processes the components in order.
      *
+     * @param durableResponseCount R5: for each handle that has not departed, the follower durably holds its fetch start
+     *     and everything in this many responses
      * @param liveLimitBytes the total of record bytes that the leader may send to caught-up replicas in this session
      * @param catchUpLimitBytes the same for replicas that are catching up
      * @param probeSequence the latest probe that the follower has received
@@ -29,7 +31,7 @@ public sealed interface FollowerMessage {
             List<Departure> departures,
             List<EpochLookup> lookups,
             List<FetchStart> starts,
-            List<DurablePosition> positions,
+            long durableResponseCount,
             long liveLimitBytes,
             long catchUpLimitBytes,
             long probeSequence)
@@ -43,6 +45,4 @@ public sealed interface FollowerMessage {
 
     /** Asks for everything after {@code position}, now and as it is appended. */
     record FetchStart(int handle, PartitionId partitionId, int leaderEpoch, LogPosition position) {}
-
-    record DurablePosition(int handle, int epoch, long offset) {}
 }

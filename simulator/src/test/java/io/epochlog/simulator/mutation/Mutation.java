@@ -16,8 +16,11 @@ enum Mutation {
             Patch.redirectCall("replication.InSyncSet#computeCommitOffset -> getOffsetInEpoch", "getOffsetInAnyEpoch")),
     R5_COMMIT_SKIPS_STALLED_MEMBER(
             Patch.renameCall("replication.InSyncSet#computeCommitOffset -> isRequired", "isHealthyMember")),
-    R5_FOLLOWER_REPORTS_UNSYNCED_END(
-            Patch.renameCall("replication.Follower#addPosition -> getDurablePosition", "getEndPosition")),
+    R5_FOLLOWER_REPORTS_UNSYNCED_END(Patch.replaceCall(
+            "replication.FollowerSession$Link#acknowledgeWhenDurable -> awaitDurable",
+            (code, _) -> code.swap()
+                    .pop()
+                    .invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", ConstantDescs.MTD_void))),
     /** The leader refuses the diverging fetch that follows, so the effect is a follower that never catches up. */
     R6_SINGLE_LOOKUP_ROUND(Patch.replaceCall(
             "replication.TruncationSearch#applyAnswers -> applyRound",

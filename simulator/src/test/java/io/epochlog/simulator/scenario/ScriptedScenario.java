@@ -96,7 +96,6 @@ final class ScriptedScenario extends Scenario {
         });
         brokers.put(brokerId, new Broker(runtime.loop(), store, replicas, api));
         store.setListener(new StorageListener() {
-            
 
             @Override
             public void handleDamage() {

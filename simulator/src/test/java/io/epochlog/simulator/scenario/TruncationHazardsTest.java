@@ -89,7 +89,7 @@ final class TruncationHazardsTest {
                                         List.of(),
                                         List.of(),
                                         List.of(new FollowerMessage.FetchStart(0, Scenario.PARTITION_ID, 4, diverging)),
-                                        List.of(new FollowerMessage.DurablePosition(0, 2, 16)),
+                                        0,
                                         1 << 20,
                                         1 << 20,
                                         0))
