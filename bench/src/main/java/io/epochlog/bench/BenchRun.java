@@ -52,12 +52,24 @@ public final class BenchRun {
 
     /** Runs an unsharded workload. */
     public BenchReport run() {
-        ShardResult result = runShard();
+        return buildReport(runShard());
+    }
+
+    /** Runs an unsharded workload and leaves its topics, for a cluster that is removed afterwards. */
+    BenchReport runKeepingTopics() {
+        return buildReport(runShard(false));
+    }
+
+    private BenchReport buildReport(ShardResult result) {
         return ReportBuilder.build(workload, List.of(result.measurements()), result.verification());
     }
 
     /** Runs this process's share. A sharded run leaves its topics, since other shards may still be reading. */
     public ShardResult runShard() {
+        return runShard(options.shard() == null);
+    }
+
+    private ShardResult runShard(boolean shouldDeleteTopics) {
         checkOptions();
         Shard shard = options.shard();
         try (TopicAdmin admin = new TopicAdmin(workload, options.bootstrapServers(), context.names())) {
@@ -82,7 +94,7 @@ public final class BenchRun {
             } catch (InterruptedException e) {
                 throw new BenchException("the run was interrupted");
             } finally {
-                if (shard == null) {
+                if (shouldDeleteTopics) {
                     deleteTopics(admin);
                 }
             }

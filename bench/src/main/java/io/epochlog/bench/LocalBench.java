@@ -43,7 +43,7 @@ public record LocalBench(
                 TemporaryCluster cluster =
                         TemporaryCluster.start(workDirectory, spec.withBrokerCount(brokerCount), program)) {
             BenchOptions options = BenchOptions.forCluster(cluster.getCluster()).withStockClientLimit(stockClientLimit);
-            return new BenchRun(workload, options, progress).run();
+            return new BenchRun(workload, options, progress).runKeepingTopics();
         }
     }
 }
