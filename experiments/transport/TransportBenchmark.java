@@ -35,7 +35,7 @@ final class TransportBenchmark {
             long intervalNanos = POLL_INTERVALS_NANOS[index % POLL_INTERVALS_NANOS.length];
             String name = transport + " pollIntervalNanos=" + intervalNanos;
             IoLoop loop = IoLoop.start(name, transport, intervalNanos, Throwable::printStackTrace);
-            int port = new KafkaListener(loop, List.of(), ClientLimits.DEFAULTS, null, new PrometheusMetrics(), Echo::new)
+            int port = new KafkaListener(loop, List.of(), ClientLimits.DEFAULTS, null, new PrometheusMetrics(0), Echo::new)
                     .bindPort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             List<SocketChannel> connections = new ArrayList<>();
             while (connections.size() < CLIENT_THREADS * CONNECTIONS_PER_THREAD) {

@@ -19,6 +19,7 @@
         <include>*.md</include>
         <include>docs/**</include>
         <include>config/**</include>
+        <include>examples/**</include>
         <include>bench/workloads/**</include>
       </includes>
       <excludes>

@@ -19,6 +19,7 @@ import picocli.CommandLine.Spec;
             ClusterCommand.StartNodeCommand.class,
             ClusterCommand.StopCommand.class,
             ClusterHealthCommand.class,
+            ClusterTopCommand.class,
             ClusterVerifyCommand.class,
         })
 final class ClusterCommand {

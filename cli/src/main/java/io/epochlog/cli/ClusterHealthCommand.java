@@ -9,16 +9,17 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Reports broker liveness and partition availability through the exit code. */
+/** Reports the health of partitions and controllers through the exit code. */
 @Command(
         name = "health",
-        description = "Check that every partition has a leader and a complete in-sync set.",
+        description =
+                "Check that every partition has a leader and a complete in-sync set, and that all controllers run.",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:healthy",
             "1:unreachable",
             "2:invalid arguments",
-            "3:degraded: all partitions accept writes, but a replica is not in sync",
+            "3:degraded: all partitions accept writes, but a replica is not in sync or a controller has failed",
             "4:unavailable: a partition refuses writes"
         })
 final class ClusterHealthCommand implements Callable<Integer> {
@@ -38,13 +39,13 @@ final class ClusterHealthCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ClusterHealth health = Polling.pollUntil(
+        HealthReport health = Polling.pollUntil(
                 waitTimeout,
                 Duration.ofMillis(250),
-                this::fetchHealth,
-                result -> result.status() == ClusterHealth.Status.HEALTHY);
+                () -> HealthReport.addControllers(fetchHealth(), connection),
+                result -> result.cluster().status() == ClusterHealth.Status.HEALTHY);
         output.print(health, health::formatSummary);
-        return switch (health.status()) {
+        return switch (health.cluster().status()) {
             case HEALTHY -> 0;
             case UNREACHABLE -> 1;
             case DEGRADED -> 3;

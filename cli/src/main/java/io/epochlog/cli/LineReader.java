@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import java.util.HexFormat;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -7,7 +8,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a byte stream at LF or CRLF without decoding it, so that any encoding passes through unchanged. */
+/** Splits a byte stream at LF or CRLF without decoding it, so that any ASCII-based encoding passes through. */
 final class LineReader {
     private final InputStream input;
     private final int maxLineBytes;
@@ -38,10 +39,20 @@ final class LineReader {
             }
             byte[] line = buffer.toByteArray();
             int length = line.length > 0 && line[line.length - 1] == '\r' ? line.length - 1 : line.length;
-            if (length > 0) {
-                return Arrays.copyOf(line, length);
+            int startIndex = lineNumber == 1 ? skipByteOrderMark(line) : 0;
+            if (length > startIndex) {
+                return Arrays.copyOfRange(line, startIndex, length);
             }
         }
         return null;
+    }
+
+    /** Returns the length of the mark. As part of the first key, it would send that record to another partition. */
+    private static int skipByteOrderMark(byte[] firstLine) {
+        String prefix = HexFormat.of().formatHex(firstLine, 0, Math.min(firstLine.length, 3));
+        if (prefix.startsWith("fffe") || prefix.startsWith("feff")) {
+            throw new CommandException("the input is in UTF-16, which cannot be split into lines as bytes; convert it to UTF-8");
+        }
+        return prefix.equals("efbbbf") ? 3 : 0;
     }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -11,6 +12,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 class TextFormatTest {
+    @Test
+    void dropsUtf8ByteOrderMarkAndRefusesUtf16() throws IOException {
+        byte[] utf8 = "\uFEFFkey:value\r\n".getBytes(StandardCharsets.UTF_8);
+        assertThat(new LineReader(new ByteArrayInputStream(utf8), 100).readLine()).asString().isEqualTo("key:value");
+
+        byte[] utf16 = "\uFEFFkey:value\r\n".getBytes(StandardCharsets.UTF_16LE);
+        assertThatThrownBy(new LineReader(new ByteArrayInputStream(utf16), 100)::readLine).hasMessageContaining("UTF-16");
+    }
+
     @Test
     void tableAlignsColumnsAndEscapesControlCharacters() {
         assertThat(new Table("GROUP", "ISR")

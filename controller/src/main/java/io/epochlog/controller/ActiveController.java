@@ -27,6 +27,7 @@ final class ActiveController {
     private final Map<Integer, Endpoint> voters;
     private final ControllerSettings settings;
     private final Supplier<ControllerState> committedState;
+    private final MetadataLog log;
     private final WriteQueue queue;
     private final FailureDetector detector;
     private final BrokerMembership membership;
@@ -49,6 +50,7 @@ final class ActiveController {
             Supplier<ControllerState> committedState) {
         this.runtime = runtime;
         this.voters = voters;
+        this.log = log;
         this.settings = settings;
         this.committedState = committedState;
         queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
@@ -200,6 +202,7 @@ final class ActiveController {
         return new ControllerReply.ControllerStatus(
                 runtime.nodeId(),
                 voters,
+                log.listFailedPeerIds(),
                 batch.getImage().getIndex(),
                 leaderless.size(),
                 leaderless.stream()

@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,13 @@ final class GroupThread {
         this.inbox = new Mailbox(runtime.loop(), loop, settings.handOffIntervalMs());
         this.outbox = new Mailbox(loop, runtime.loop(), settings.handOffIntervalMs());
         loop.execute(this::loadKafkaClasses);
+        runtime.metrics()
+                .registerGaugeFamily(new GaugeFamily(
+                        "group_committed_offset",
+                        "The offsets of the groups that this broker coordinates.",
+                        List.of("group", "topic", "partition"),
+                        loop,
+                        sink -> shards.forEach(shard -> shard.collectOffsets(sink))));
     }
 
     /** Runs {@code task} on the group thread, where it sees the topics of the current image. */

@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.runtime.GaugeFamily;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmen
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +104,18 @@ final class LiveRecords {
         List<Entry> result = new ArrayList<>();
         groups.values().forEach(group -> group.values().forEach(entries -> result.addAll(entries.values())));
         return result;
+    }
+
+    /** Adds each committed offset with the labels group, topic and partition. */
+    void collectOffsets(GaugeFamily.Sink sink) {
+        for (Map<Kind, Map<ApiMessage, Entry>> group : groups.values()) {
+            for (Entry entry : group.getOrDefault(Kind.OFFSET, Map.of()).values()) {
+                if (entry.record.key() instanceof OffsetCommitKey key
+                        && entry.record.value().message() instanceof OffsetCommitValue value) {
+                    sink.addSample(value.offset(), key.group(), key.topic(), Integer.toString(key.partition()));
+                }
+            }
+        }
     }
 
     long getSizeBytes() {

@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.runtime.GaugeFamily;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -153,6 +154,10 @@ final class Shard {
 
     BlockedRequests getBlockedRequests() {
         return blockedRequests;
+    }
+
+    void collectOffsets(GaugeFamily.Sink sink) {
+        liveRecords.collectOffsets(sink);
     }
 
     boolean isEmptyConsumerGroup(String groupId) {

@@ -56,7 +56,8 @@ final class AccessRules {
     static AclOperation getOperation(OperatorRequest request) {
         return switch (request) {
             case OperatorRequest.DescribeCluster _,
-                    OperatorRequest.DescribeTopic _,
+                    OperatorRequest.DescribeControllers _,
+OperatorRequest.DescribeTopic _,
                     OperatorRequest.DescribeReplicas _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;
             default -> AclOperation.ALTER;

@@ -18,7 +18,8 @@ record BrokerContext(
         ImageRefresher refresher,
         LeaderResolver leaders,
         DiskReadLimiter diskReads,
-        RefusalLog refusals) {
+        RefusalLog refusals,
+        RequestLatencies latencies) {
     private static final long MAX_CONTROLLER_TIMEOUT_MS = 120_000;
 
     EventLoop getLoop() {

@@ -1,6 +1,7 @@
 package io.epochlog.kafka;
 
 import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.Metrics;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -22,6 +23,8 @@ final class Exchange implements Runnable {
     private @Nullable Runnable wakeUpTask;
     private @Nullable Consumer<ApiMessage> responseEditor;
     private @Nullable ResponseFrame response;
+    private Metrics.@Nullable Histogram latency;
+    private long startNanos;
     private boolean completed;
 
     Exchange(
@@ -77,6 +80,8 @@ final class Exchange implements Runnable {
     void startHandler() {
         Consumer<Exchange> startedHandler = Objects.requireNonNull(handler);
         handler = null;
+        latency = session.getContext().latencies().findHistogram(header.requestApiKey());
+        startNanos = latency == null ? 0 : session.getContext().getLoop().getMonotonicNanos();
         startedHandler.accept(this);
     }
 
@@ -129,6 +134,9 @@ final class Exchange implements Runnable {
         completed = true;
         wakeUpTask = null;
         response = frame;
+        if (latency != null) {
+            latency.recordNanos(session.getContext().getLoop().getMonotonicNanos() - startNanos);
+        }
         session.sendCompletedResponses();
     }
 

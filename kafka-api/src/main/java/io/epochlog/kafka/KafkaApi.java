@@ -51,7 +51,8 @@ public final class KafkaApi {
                 new ImageRefresher(runtime.loop(), controller),
                 new LeaderResolver(controller, replicas),
                 new DiskReadLimiter(settings.maxColdReadBytes()),
-                new RefusalLog(runtime));
+                new RefusalLog(runtime),
+ new RequestLatencies(runtime.metrics()));
         sessions = new SessionRegistry(runtime, settings, replicas, context.refusals());
         apis = new ApiRegistry(context);
         registerSecurityApis();

@@ -49,6 +49,11 @@ final class OperatorHandler implements RequestDecoder {
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeTopic(name, imageCurrent)));
             case OperatorRequest.DescribeReplicas(List<PartitionId> partitionIds) ->
                 callback.accept(describeReplicas(partitionIds));
+            case OperatorRequest.DescribeControllers(int timeoutMs) ->
+                context.sendToController(
+                        new ControllerRequest.DescribeControllers(),
+                        timeoutMs,
+                        reply -> callback.accept(describeControllers(reply)));
             case OperatorRequest.ChecksumRange range ->
                 new RangeChecksummer(context, range, callback).readNextBatches();
             case OperatorRequest.DeclareLost(BrokerIncarnation broker) ->
@@ -64,6 +69,15 @@ final class OperatorHandler implements RequestDecoder {
                 imageCurrent,
                 List.copyOf(image.getBrokers()),
                 image.getTopics().stream().map(Topic::name).sorted().toList());
+    }
+
+    private static OperatorResponse describeControllers(ControllerReply reply) {
+        return reply instanceof ControllerReply.ControllerStatus status
+                ? new OperatorResponse.Controllers(
+                        status.activeControllerId(),
+                        status.controllers().keySet().stream().sorted().toList(),
+                        status.failedControllerIds())
+                : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message());
     }
 
     private OperatorResponse describeTopic(String name, boolean imageCurrent) {

@@ -94,6 +94,10 @@ final class Session implements ClientSession {
         }
     }
 
+    BrokerContext getContext() {
+        return context;
+    }
+
     void addExchange(Exchange exchange) {
         if (closed || !registry.isAcceptingRequests()) {
             closeConnection();

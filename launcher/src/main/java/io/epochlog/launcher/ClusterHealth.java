@@ -80,7 +80,7 @@ public record ClusterHealth(
         return Polling.pollUntil(timeout, POLL_INTERVAL, () -> fetchHealth(admin), isExpected);
     }
 
-    static ClusterHealth evaluateHealth(List<Integer> liveBrokers, List<TopicDescription> topics) {
+    public static ClusterHealth evaluateHealth(List<Integer> liveBrokers, List<TopicDescription> topics) {
         Set<Integer> liveBrokerSet = new HashSet<>(liveBrokers);
         Set<Integer> missingBrokers = new TreeSet<>();
         List<String> offline = new ArrayList<>();
@@ -123,6 +123,19 @@ public record ClusterHealth(
                 readOnly,
                 underReplicated,
                 null);
+    }
+
+    /** Returns a copy whose status is {@code DEGRADED} or worse. */
+    public ClusterHealth markDegraded() {
+        return new ClusterHealth(
+                status == Status.HEALTHY ? Status.DEGRADED : status,
+                liveBrokers,
+                missingBrokers,
+                partitionCount,
+                offlinePartitions,
+                readOnlyPartitions,
+                underReplicatedPartitions,
+                error);
     }
 
     public boolean acceptsWrites() {

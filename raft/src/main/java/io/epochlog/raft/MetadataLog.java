@@ -1,6 +1,7 @@
 package io.epochlog.raft;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public interface MetadataLog {
 
     /** Returns whether this node has caught up since it started (R13), and so may answer brokers. */
     boolean isCaughtUp();
+
+    /** Returns the other voters that do not answer this one, or have not joined the quorum since they started. */
+    List<Integer> listFailedPeerIds();
 
     /** The replicated state machine. */
     interface Listener {

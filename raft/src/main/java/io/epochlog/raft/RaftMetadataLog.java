@@ -9,9 +9,12 @@ import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +31,7 @@ public final class RaftMetadataLog implements MetadataLog {
 
     private final VoterContext context;
     private final ClusterIdGuard clusterIdGuard;
+    private final Set<Integer> joinedPeerIds = new TreeSet<>();
     private @Nullable RecoveredState recovered;
     private @Nullable JoinedVoter voter;
 
@@ -81,6 +85,14 @@ public final class RaftMetadataLog implements MetadataLog {
         return voter != null && voter.isCaughtUp();
     }
 
+    @Override
+    public List<Integer> listFailedPeerIds() {
+        return context.config().getPeerIds().stream()
+                .filter(peerId -> !joinedPeerIds.contains(peerId)
+                        || !context.getLink(peerId).isResponsive())
+                .toList();
+    }
+
     private void registerGauges(Metrics metrics) {
         metrics.registerGauge(
                 "raft_term",
@@ -90,6 +102,10 @@ public final class RaftMetadataLog implements MetadataLog {
                 "raft_commit_index",
                 "Last committed index",
                 () -> voter == null ? 0 : voter.getState().commitIndex());
+        metrics.registerGauge(
+                "raft_failed_peers",
+                "Other voters that are silent or have not joined",
+                () -> listFailedPeerIds().size());
         metrics.registerGauge("raft_leader_id", "Node ID of the presumed leader, or -1", this::getLeaderId);
         metrics.registerGauge("raft_caught_up", "1 once caught up since the start", () -> isCaughtUp() ? 1 : 0);
     }
@@ -213,8 +229,12 @@ public final class RaftMetadataLog implements MetadataLog {
         @Override
         public void handleStatus(int peerId, PeerMessage.Status status) {
             clusterIdGuard.recordReport(peerId, status.clusterId());
+            joinedPeerIds.remove(peerId);
             if (clusterIdGuard.isForeignPeer(peerId)) {
                 return;
+            }
+            if (status.joined()) {
+                joinedPeerIds.add(peerId);
             }
             context.guard().recordReport(peerId, status);
             joinQuorumIfReported();

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,10 @@ final class LeaderSet {
     @Nullable
     Leader findLeader(PartitionId partitionId) {
         return leaders.get(partitionId);
+    }
+
+    void forEachLeader(Consumer<Leader> action) {
+        leaders.values().forEach(action);
     }
 
     long countLeaders(Predicate<Leader> condition) {

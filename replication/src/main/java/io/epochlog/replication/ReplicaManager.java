@@ -2,7 +2,9 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
@@ -66,6 +68,13 @@ public final class ReplicaManager implements LocalReplicas {
                 "epoch_lookups_waiting_peak",
                 "Most epoch lookups that have waited at once for their epoch to start.",
                 set -> set.getLeaders().getPeakWaitingLookupCount());
+        runtime.metrics()
+                .registerGaugeFamily(new GaugeFamily(
+                        "partition_high_watermark",
+                        "The end of the committed records of each led partition.",
+                        List.of("topic", "partition"),
+                        runtime.loop(),
+                        this::collectHighWatermarks));
     }
 
     /** Starts to serve. The image holds the registration of {@code identity}, and the store has recorded it. */
@@ -122,6 +131,17 @@ public final class ReplicaManager implements LocalReplicas {
         if (replicas != null) {
             action.accept(replicas);
         }
+    }
+
+    /** Omits a leader whose high watermark can still be stale, so that the metric does not decrease in a failover. */
+    private void collectHighWatermarks(GaugeFamily.Sink sink) {
+        runIfServing(set -> set.getLeaders().forEachLeader(leader -> {
+            PartitionId partitionId = leader.getPartitionId();
+            Topic topic = controller.getImage().findTopic(partitionId.topicId());
+            if (topic != null && leader.isEpochCommitted()) {
+                sink.addSample(leader.getLog().getHighWatermark(), topic.name(), Integer.toString(partitionId.index()));
+            }
+        }));
     }
 
     private void registerGauge(String name, String help, ToLongFunction<ReplicaSet> value) {

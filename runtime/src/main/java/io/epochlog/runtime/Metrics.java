@@ -15,6 +15,9 @@ public interface Metrics {
 
     void registerGauge(String name, String help, LongSupplier value);
 
+    /** Registering a name again replaces its family. */
+    void registerGaugeFamily(GaugeFamily family);
+
     /** A monotonic count. */
     interface Counter {
         void add(long amount);

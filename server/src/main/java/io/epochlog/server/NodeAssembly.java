@@ -19,6 +19,7 @@ import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.WorkerThreads;
 import io.epochlog.server.monitoring.MonitoringServer;
+import io.epochlog.server.monitoring.NodeMetrics;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import io.epochlog.server.monitoring.StallMonitor;
 import io.epochlog.server.peer.TcpPeerNetwork;
@@ -33,6 +34,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -41,10 +43,11 @@ import org.slf4j.LoggerFactory;
 /** Builds a node from its configuration, on the main thread: first the resources that can be in use, then its role. */
 final class NodeAssembly {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAssembly.class);
+    private static final int RECOVERY_LOG_INTERVAL_SECONDS = 5;
 
     private final NodeConfig config;
     private final Consumer<Throwable> failureHandler;
-    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final PrometheusMetrics metrics;
     private final NodeSecurity security;
     private final IoLoop stateLoop;
     private final NodeRuntime runtime;
@@ -56,6 +59,8 @@ final class NodeAssembly {
         this.failureHandler = failureHandler;
         security = NodeSecurity.load(config);
         FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
+        metrics = new PrometheusMetrics(config.getValue(Catalog.METRICS_MAX_SERIES));
+        NodeMetrics.registerMetrics(metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), disk);
         stateLoop = startIoLoop("state");
         TcpPeerNetwork network = new TcpPeerNetwork(
                 config.getNodeId(),
@@ -158,6 +163,14 @@ final class NodeAssembly {
                 stateLoop.reportFailure(failure);
             }
         });
-        return result.join();
+        for (int elapsedSeconds = RECOVERY_LOG_INTERVAL_SECONDS; ; elapsedSeconds += RECOVERY_LOG_INTERVAL_SECONDS) {
+            result.copy()
+                    .completeOnTimeout(null, RECOVERY_LOG_INTERVAL_SECONDS, TimeUnit.SECONDS)
+                    .join();
+            if (result.isDone()) {
+                return result.join();
+            }
+            LOGGER.info("Still recovering data.directory={} after {} s", config.getDataDirectory(), elapsedSeconds);
+        }
     }
 }

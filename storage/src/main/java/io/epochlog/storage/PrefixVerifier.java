@@ -19,6 +19,11 @@ final class PrefixVerifier {
             new StoredProducers(reader, partitionId, log).verifyStartSnapshot();
             verifier.verifiedOffset = log.start().offset();
             for (Segment segment : log.segments()) {
+                LOG.info(
+                        "Verifying partition={}: offset={} of endOffset={}",
+                        partitionId,
+                        verifier.verifiedOffset,
+                        log.getEndOffset());
                 reader.scanChunks(
                         partitionId,
                         segment,

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Rebuilds the state of a store from its checkpoint and WAL, and finds damage. Blocks, and never modifies a file. */
 final class StoreLoader implements WalFrames.EntryHandler {
     private static final Logger LOG = LoggerFactory.getLogger(StoreLoader.class);
+    private static final int PROGRESS_INTERVAL_LOGS = 1_000;
 
     private final ByteBuffer batchHeader = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
     private final Set<PartitionId> repairedPartitions = new TreeSet<>();
@@ -38,8 +39,15 @@ final class StoreLoader implements WalFrames.EntryHandler {
         if (unattributedDamage) {
             state.markAllPartitionsDamaged();
         }
+        int checkedLogCount = 0;
         for (LogState log : state.getLogs()) {
             checkFiles(disk, log);
+            if (++checkedLogCount % PROGRESS_INTERVAL_LOGS == 0) {
+                LOG.info(
+                        "Checked the files of {} of {} logs",
+                        checkedLogCount,
+                        state.getLogs().size());
+            }
         }
     }
 

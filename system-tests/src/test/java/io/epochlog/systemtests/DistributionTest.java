@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.CommandResult;
+import io.epochlog.systemtests.fixture.ExternalPrograms;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
 import java.io.IOException;
@@ -104,6 +105,49 @@ class DistributionTest {
 
         Files.createSymbolicLink(olderJdk.resolveSibling("jdk-25"), Path.of(System.getProperty("java.home")));
         assertThat(command.run().assertSuccess().output()).isEqualTo("epochlog " + VERSION + "\n");
+    }
+
+    @Test
+    void systemdAcceptsTheUnit() throws IOException {
+        Path home = executable.toRealPath().getParent().getParent();
+        // The unit's paths cannot contain the space of the installation directory.
+        Path homeLink = Files.createSymbolicLink(directory.resolve("home"), home);
+        Path unit = Files.writeString(
+                directory.resolve("epochlog@broker.service"),
+                Files.readString(home.resolve("config/epochlog@.service"))
+                        .replace("/opt/epochlog", homeLink.toString()));
+
+        CommandResult result = new TestProcess(
+                        ExternalPrograms.requireProgram("systemd-analyze"), "verify", unit.toString())
+                .run()
+                .assertSuccess();
+
+        // An unknown directive or a bad value is only a warning.
+        assertThat(result.output() + result.errorOutput()).doesNotContain("epochlog");
+    }
+
+    @Test
+    void bashCompletesCommandsAndOptions() {
+        String script = """
+                source <(./epochlog completion)
+                print_completions() {
+                  COMP_WORDS=("$@") COMP_CWORD=$(($# - 1)) COMP_LINE="$*"
+                  _complete_epochlog
+                  echo "${COMPREPLY[@]}"
+                }
+                print_completions epochlog clu
+                print_completions bin/epochlog cluster he
+                print_completions epochlog topic create --part
+                """;
+
+        CommandResult result = new TestProcess("bash", "-c", script)
+                .setWorkingDirectory(directory)
+                .setEnvironment("JAVA_HOME", System.getProperty("java.home"))
+                .run();
+
+        assertThat(result.assertSuccess().getLines())
+                .map(String::strip)
+                .containsExactly("cluster", "health", "--partitions");
     }
 
     private TestProcess createCommand(String... arguments) {

@@ -7,6 +7,7 @@ import io.epochlog.launcher.LogFiles;
 import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
+import io.epochlog.systemtests.fixture.ExternalPrograms;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
 import io.epochlog.systemtests.fixture.WireClient;
@@ -113,6 +114,8 @@ class KcatTest {
 
     private static TestProcess createKcat(String... arguments) {
         // An empty configuration file replaces the user's own.
-        return new TestProcess("kcat", "-F", "/dev/null", "-b", CLUSTER.getBootstrapServers()).addArguments(arguments);
+        return new TestProcess(
+                        ExternalPrograms.requireProgram("kcat"), "-F", "/dev/null", "-b", CLUSTER.getBootstrapServers())
+                .addArguments(arguments);
     }
 }

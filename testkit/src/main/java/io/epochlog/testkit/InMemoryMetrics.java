@@ -1,5 +1,6 @@
 package io.epochlog.testkit;
 
+import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,10 @@ public final class InMemoryMetrics implements Metrics {
     public void registerGauge(String name, String help, LongSupplier value) {
         gauges.put(name, value);
     }
+
+    /** Families are only exported, and the server's tests read them. */
+    @Override
+    public void registerGaugeFamily(GaugeFamily family) {}
 
     /** Returns a counter's value or a histogram's sample count, or 0 if {@code name} was never created. */
     public long getCount(String name) {

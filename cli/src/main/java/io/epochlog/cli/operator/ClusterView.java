@@ -101,6 +101,13 @@ final class ClusterView {
         return castResponse(response, OperatorResponse.TopicState.class).topic();
     }
 
+    /** Fails if no controller is active within {@code timeoutMs}. */
+    OperatorResponse.Controllers fetchControllers(int timeoutMs) {
+        return castResponse(
+                transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeControllers(timeoutMs)),
+                OperatorResponse.Controllers.class);
+    }
+
     List<String> getTopicNames() {
         return cluster.topicNames();
     }

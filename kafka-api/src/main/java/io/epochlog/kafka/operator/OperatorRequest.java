@@ -28,6 +28,10 @@ public sealed interface OperatorRequest {
     record ChecksumRange(PartitionId partitionId, long startOffset, long endOffset, int maxBytes)
             implements OperatorRequest {}
 
+    /** Answered with {@code Controllers}, or with {@code Failure} if no controller is active within {@code timeoutMs}. */
+    @WireTag(40)
+    record DescribeControllers(int timeoutMs) implements OperatorRequest {}
+
     /** R8. Answered with {@code Success}. */
     @WireTag(5)
     record DeclareLost(BrokerIncarnation broker) implements OperatorRequest {}

@@ -25,6 +25,11 @@ public sealed interface OperatorResponse {
     @WireTag(5)
     record Replicas(List<ReplicaState> replicas) implements OperatorResponse {}
 
+    /** {@code failedIds} are those of {@code controllerIds} that the active controller does not count in its quorum. */
+    @WireTag(40)
+    record Controllers(int activeId, List<Integer> controllerIds, List<Integer> failedIds)
+            implements OperatorResponse {}
+
     /** The checksum of the batches up to {@code endOffset}, headers included. */
     @WireTag(6)
     record Checksum(long endOffset, long sizeBytes, long checksum) implements OperatorResponse {}

@@ -33,6 +33,7 @@ public sealed interface ControllerReply {
     record ControllerStatus(
             int activeControllerId,
             Map<Integer, Endpoint> controllers,
+            List<Integer> failedControllerIds,
             long metadataIndex,
             int recoveryCount,
             List<RecoveryStatus> recoveries)

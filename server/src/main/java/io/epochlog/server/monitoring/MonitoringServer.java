@@ -58,6 +58,7 @@ public final class MonitoringServer {
 
     /** Ends the recovery phase. {@code isReady} is evaluated on the state thread. */
     public void markStarted(BooleanSupplier isReady) {
+        metrics.registerGauge("ready", "1 while /health/ready answers 200.", () -> isReady.getAsBoolean() ? 1 : 0);
         readiness = isReady;
     }
 
@@ -74,8 +75,13 @@ public final class MonitoringServer {
         try (exchange) {
             switch (exchange.getRequestURI().getPath()) {
                 case "/metrics" -> {
+                    Map<String, FamilyScrape> families = metrics.startFamilyScrapes(STATE_QUERY_TIMEOUT_MS);
                     Map<String, Long> gauges = isReady == null ? Map.of() : queryState(metrics::readGauges, Map.of());
-                    sendResponse(exchange, 200, PrometheusTextFormatWriter.CONTENT_TYPE, metrics.formatMetrics(gauges));
+                    sendResponse(
+                            exchange,
+                            200,
+                            PrometheusTextFormatWriter.CONTENT_TYPE,
+                            metrics.formatMetrics(gauges, families));
                 }
                 case "/health/live" -> sendHealth(exchange, "live", isReady == null || queryState(() -> true, false));
                 case "/health/ready" ->

@@ -1,5 +1,6 @@
 package io.epochlog.server.monitoring;
 
+import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -11,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -27,7 +29,21 @@ public final class PrometheusMetrics implements Metrics {
     private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
     private final Map<String, LongSupplier> gauges = new ConcurrentHashMap<>();
     private volatile Map<String, Long> gaugeValues = Map.of();
+    private final Map<String, GaugeFamily> families = new ConcurrentHashMap<>();
+    private final long maxSeriesCount;
+    private final Map<String, List<FamilyScrape.Sample>> familySamples = new ConcurrentHashMap<>();
+    private volatile long droppedSeriesCount;
     private boolean jvmMetricsRegistered;
+
+    /** {@code maxSeriesCount} bounds each {@link GaugeFamily} that has a topic label. */
+    public PrometheusMetrics(long maxSeriesCount) {
+        this.maxSeriesCount = maxSeriesCount;
+        GaugeWithCallback.builder()
+                .name(PREFIX + "dropped_series")
+                .help("Series left out of this scrape because of metrics.max.series.")
+                .callback(callback -> callback.call((double) droppedSeriesCount))
+                .register(registry);
+    }
 
     @Override
     public Counter createCounter(String name, String help) {
@@ -71,6 +87,32 @@ public final class PrometheusMetrics implements Metrics {
         }
     }
 
+    @Override
+    public void registerGaugeFamily(GaugeFamily family) {
+        if (families.put(family.name(), family) == null) {
+            GaugeWithCallback.builder()
+                    .name(PREFIX + family.name())
+                    .help(family.help())
+                    .labelNames(family.labelNames().toArray(String[]::new))
+                    .callback(callback -> familySamples
+                            .getOrDefault(family.name(), List.of())
+                            .forEach(sample -> callback.call(
+                                    (double) sample.value(),
+                                    sample.labelValues().toArray(String[]::new))))
+                    .register(registry);
+        }
+    }
+
+    /** Starts to collect each family on its owner thread. */
+    Map<String, FamilyScrape> startFamilyScrapes(long timeoutMs) {
+        Map<String, FamilyScrape> scrapes = new HashMap<>();
+        families.forEach((name, family) -> scrapes.put(
+                name,
+                new FamilyScrape(
+                        family, family.labelNames().contains("topic") ? maxSeriesCount : Long.MAX_VALUE, timeoutMs)));
+        return scrapes;
+    }
+
     Map<String, Long> readGauges() {
         Map<String, Long> values = new HashMap<>();
         gauges.forEach((name, supplier) -> values.put(name, supplier.getAsLong()));
@@ -78,7 +120,8 @@ public final class PrometheusMetrics implements Metrics {
     }
 
     /** Returns the Prometheus text format. Gauges that are absent from {@code currentGaugeValues} are left out. */
-    synchronized byte[] formatMetrics(Map<String, Long> currentGaugeValues) throws IOException {
+    synchronized byte[] formatMetrics(Map<String, Long> currentGaugeValues, Map<String, FamilyScrape> familyScrapes)
+            throws IOException {
         if (!jvmMetricsRegistered) {
             // Deferred to the first scrape, because loading the management classes would slow every start.
             jvmMetricsRegistered = true;
@@ -88,8 +131,13 @@ public final class PrometheusMetrics implements Metrics {
             ProcessMetrics.builder().register(registry);
         }
         gaugeValues = currentGaugeValues;
+        familyScrapes.forEach((name, scrape) -> familySamples.put(name, scrape.awaitSamples()));
+        droppedSeriesCount = familyScrapes.values().stream()
+                .mapToLong(FamilyScrape::getDroppedSampleCount)
+                .sum();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(output, registry.scrape());
+        familySamples.clear();
         return output.toByteArray();
     }
 }

@@ -199,7 +199,7 @@ class KafkaListenerTest {
                         networkLoops,
                         limits,
                         null,
-                        new PrometheusMetrics(),
+                        new PrometheusMetrics(0),
                         link -> new EchoSession(link, events::add))
                 .bindPort(LoopFixture.ANY_LOOPBACK_PORT);
     }

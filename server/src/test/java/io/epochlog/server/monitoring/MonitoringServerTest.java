@@ -2,12 +2,14 @@ package io.epochlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.ThreadLoop;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class MonitoringServerTest {
     private final ThreadLoop loop = ThreadLoop.createWorker("state", Throwable::printStackTrace);
-    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final PrometheusMetrics metrics = new PrometheusMetrics(3);
     private final MonitoringServer server = MonitoringServer.start(LoopFixture.ANY_LOOPBACK_PORT, loop, metrics);
 
     @AfterEach
@@ -47,6 +49,35 @@ class MonitoringServerTest {
                 .contains(
                         "epochlog_sync_seconds_bucket{le=\"0.001\"} 0",
                         "epochlog_sync_seconds_bucket{le=\"0.0025\"} 1");
+    }
+
+    @Test
+    void escapesShortensAndBoundsLabels() throws Exception {
+        String longPrefix = "x".repeat(245) + "\uD83D\uDEA2".repeat(20);
+        metrics.registerGaugeFamily(new GaugeFamily("offset", "Test.", List.of("topic"), loop::execute, sink -> {
+            sink.addSample(1, "a\"} 1\nforged_metric 2\\");
+            sink.addSample(2, longPrefix + "a");
+            sink.addSample(3, longPrefix + "b");
+            sink.addSample(4, "beyond-the-limit");
+        }));
+
+        String body = getPath("/metrics").body();
+
+        assertThat(body.lines())
+                .contains(
+                        "epochlog_offset{topic=\"a\\\"} 1\\nforged_metric 2\\\\\"} 1.0", "epochlog_dropped_series 1.0")
+                .filteredOn(line -> line.matches("epochlog_offset\\{topic=\"x{245}~[0-9a-f]{8}\"} [23].0"))
+                .hasSize(2);
+        assertThat(body).doesNotContain("beyond-the-limit", "\nforged_metric");
+    }
+
+    @Test
+    void omitsOnlyTheFamiliesOfStalledThread() throws Exception {
+        metrics.registerGaugeFamily(new GaugeFamily("stalled", "Test.", List.of(), _ -> {}, sink -> sink.addSample(1)));
+        metrics.registerGaugeFamily(
+                new GaugeFamily("running", "Test.", List.of(), loop::execute, sink -> sink.addSample(1)));
+
+        assertThat(getPath("/metrics").body()).contains("epochlog_running 1.0").doesNotContain("epochlog_stalled");
     }
 
     @Test

@@ -1,0 +1,215 @@
+package io.epochlog.cli;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code cluster top} shows: a sample, with rates since the previous one. Null means unknown. */
+record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> topics, List<GroupRow> groups) {
+    private static final int MAX_NAME_LENGTH = 36;
+    /** The empty line and the header of a table. */
+    private static final int TABLE_OVERHEAD_LINES = 2;
+
+    record BrokerRow(
+            int id,
+            @Nullable String address,
+            int leaderCount,
+            int replicaCount,
+            int outOfSyncCount,
+            @Nullable Long recordsPerSecond) {}
+
+    record TopicRow(
+            String name,
+            int partitionCount,
+            int underReplicatedCount,
+            @Nullable Long recordsPerSecond) {}
+
+    record GroupRow(
+            String groupId,
+            @Nullable String state,
+            int partitionCount,
+            @Nullable Long recordsPerSecond,
+            @Nullable Long lag) {}
+
+    /** Sorts the rows that most need attention first, because a terminal shows only the first rows. */
+    static TopFrame compareSamples(TopSample previous, TopSample current) {
+        double elapsedSeconds = (current.timeNanos() - previous.timeNanos()) / 1e9;
+        Function<List<TopicPartition>, @Nullable Long> produceRate =
+                partitions -> computeRate(partitions, previous.endOffsets(), current.endOffsets(), elapsedSeconds);
+        List<TopicRow> topics = current.topics().stream()
+                .filter(topic -> !topic.isInternal())
+                .map(topic -> new TopicRow(
+                        topic.name(),
+                        topic.partitions().size(),
+                        (int) topic.partitions().stream()
+                                .filter(partition -> partition.isr().size()
+                                        < partition.replicas().size())
+                                .count(),
+                        produceRate.apply(TopicQueries.listLedPartitions(topic))))
+                .sorted(Comparator.comparingLong(
+                                (TopicRow row) -> -Objects.requireNonNullElse(row.recordsPerSecond(), 0L))
+                        .thenComparing(TopicRow::name))
+                .toList();
+        Map<String, Map<TopicPartition, Long>> previousOffsets = previous.groups().stream()
+                .collect(Collectors.toMap(TopSample.Group::groupId, TopSample.Group::committedOffsets));
+        List<GroupRow> groups = current.groups().stream()
+                .map(group -> new GroupRow(
+                        group.groupId(),
+                        group.state(),
+                        group.committedOffsets().size(),
+                        computeRate(
+                                group.committedOffsets().keySet(),
+                                previousOffsets.getOrDefault(group.groupId(), Map.of()),
+                                group.committedOffsets(),
+                                elapsedSeconds),
+                        sumDifferences(
+                                group.committedOffsets().keySet(), group.committedOffsets(), current.endOffsets())))
+                .sorted(Comparator.comparingLong((GroupRow row) -> -Objects.requireNonNullElse(row.lag(), 0L))
+                        .thenComparing(GroupRow::groupId))
+                .toList();
+        return new TopFrame(current.health(), listBrokers(current, produceRate), topics, groups);
+    }
+
+    /** Returns at most about {@code maxLineCount} lines; the tables share them equally. */
+    List<String> formatLines(int maxLineCount) {
+        List<String> lines = new ArrayList<>(health.formatSummary().lines().toList());
+        if (brokers.isEmpty()) {
+            return lines;
+        }
+        Table brokerTable = new Table("BROKER", "ADDRESS", "LEADERS", "REPLICAS", "OUT-OF-SYNC", "RECORDS/S");
+        brokers.forEach(row -> brokerTable.addRow(
+                row.id(),
+                Objects.requireNonNullElse(row.address(), "DOWN"),
+                row.leaderCount(),
+                row.replicaCount(),
+                row.outOfSyncCount(),
+                formatCount(row.recordsPerSecond())));
+        Table topicTable = new Table("TOPIC", "PARTITIONS", "UNDER-REPLICATED", "RECORDS/S");
+        topics.forEach(row -> topicTable.addRow(
+                shortenName(row.name()),
+                row.partitionCount(),
+                row.underReplicatedCount(),
+                formatCount(row.recordsPerSecond())));
+        Table groupTable = new Table("GROUP", "STATE", "PARTITIONS", "COMMITTED/S", "LAG");
+        groups.forEach(row -> groupTable.addRow(
+                shortenName(row.groupId()),
+                row.state(),
+                row.partitionCount(),
+                formatCount(row.recordsPerSecond()),
+                formatCount(row.lag())));
+
+        int rowLimit = Math.max(brokers.size(), Math.max(topics.size(), groups.size()));
+        while (rowLimit > 1 && lines.size() + countTableLines(rowLimit) > maxLineCount) {
+            rowLimit--;
+        }
+        for (Table table : List.of(brokerTable, topicTable, groupTable)) {
+            List<String> tableLines = table.toString().lines().toList();
+            int rowCount = tableLines.size() - 1;
+            lines.add("");
+            lines.addAll(tableLines.subList(0, rowCount > rowLimit ? rowLimit : rowCount + 1));
+            if (rowCount > rowLimit) {
+                lines.add("(" + (rowCount - rowLimit + 1) + " more)");
+            }
+        }
+        return lines;
+    }
+
+    private int countTableLines(int rowLimit) {
+        return 3 * TABLE_OVERHEAD_LINES
+                + Math.min(brokers.size(), rowLimit)
+                + Math.min(topics.size(), rowLimit)
+                + Math.min(groups.size(), rowLimit);
+    }
+
+    private static List<BrokerRow> listBrokers(
+            TopSample sample, Function<List<TopicPartition>, @Nullable Long> produceRate) {
+        Map<Integer, BrokerTotals> totalsById = new TreeMap<>();
+        Function<Node, BrokerTotals> getTotals = node -> totalsById.computeIfAbsent(node.id(), _ -> new BrokerTotals());
+        sample.brokers().forEach(node -> getTotals.apply(node).address = node.host() + ":" + node.port());
+        for (TopicDescription topic : sample.topics()) {
+            for (TopicPartitionInfo partition : topic.partitions()) {
+                for (Node replica : partition.replicas()) {
+                    BrokerTotals totals = getTotals.apply(replica);
+                    totals.replicaCount++;
+                    totals.outOfSyncCount += partition.isr().contains(replica) ? 0 : 1;
+                }
+                if (TopicQueries.hasLeader(partition)) {
+                    BrokerTotals totals = getTotals.apply(partition.leader());
+                    totals.leaderCount++;
+                    if (!topic.isInternal()) {
+                        totals.ledUserPartitions.add(new TopicPartition(topic.name(), partition.partition()));
+                    }
+                }
+            }
+        }
+        List<BrokerRow> rows = new ArrayList<>();
+        totalsById.forEach((id, totals) -> rows.add(new BrokerRow(
+                id,
+                totals.address,
+                totals.leaderCount,
+                totals.replicaCount,
+                totals.outOfSyncCount,
+                produceRate.apply(totals.ledUserPartitions))));
+        rows.sort(Comparator.comparingInt((BrokerRow row) -> -row.outOfSyncCount()));
+        return rows;
+    }
+
+    private static @Nullable Long computeRate(
+            Collection<TopicPartition> partitions,
+            Map<TopicPartition, Long> earlierOffsets,
+            Map<TopicPartition, Long> laterOffsets,
+            double elapsedSeconds) {
+        Long recordCount = sumDifferences(partitions, earlierOffsets, laterOffsets);
+        return recordCount == null || elapsedSeconds <= 0
+                ? null
+                : Long.valueOf(Math.round(recordCount / elapsedSeconds));
+    }
+
+    /** Returns null if an offset is missing. An offset that decreased, as after an offset reset, counts as unchanged. */
+    private static @Nullable Long sumDifferences(
+            Collection<TopicPartition> partitions,
+            Map<TopicPartition, Long> lowerOffsets,
+            Map<TopicPartition, Long> upperOffsets) {
+        long sum = 0;
+        for (TopicPartition partition : partitions) {
+            Long lowerOffset = lowerOffsets.get(partition);
+            Long upperOffset = upperOffsets.get(partition);
+            if (lowerOffset == null || upperOffset == null) {
+                return null;
+            }
+            sum += Math.max(0, upperOffset - lowerOffset);
+        }
+        return partitions.isEmpty() ? null : Long.valueOf(sum);
+    }
+
+    private static @Nullable String formatCount(@Nullable Long count) {
+        return count == null ? null : String.format(Locale.ROOT, "%,d", count);
+    }
+
+    private static String shortenName(String name) {
+        return name.length() <= MAX_NAME_LENGTH ? name : name.substring(0, MAX_NAME_LENGTH - 3) + "...";
+    }
+
+    private static final class BrokerTotals {
+        final List<TopicPartition> ledUserPartitions = new ArrayList<>();
+
+        @Nullable
+        String address;
+
+        int leaderCount;
+        int replicaCount;
+        int outOfSyncCount;
+    }
+}

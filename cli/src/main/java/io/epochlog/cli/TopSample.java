@@ -1,0 +1,95 @@
+package io.epochlog.cli;
+
+import io.epochlog.launcher.ClusterHealth;
+import io.epochlog.launcher.Topics;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/** One reading of a cluster for {@code cluster top}. Offsets that were unavailable are absent. */
+record TopSample(
+        long timeNanos,
+        HealthReport health,
+        List<Node> brokers,
+        List<TopicDescription> topics,
+        List<Group> groups,
+        Map<TopicPartition, Long> endOffsets) {
+    record Group(String groupId, @Nullable String state, Map<TopicPartition, Long> committedOffsets) {}
+
+    /** A failed query yields an empty sample with the status {@code UNREACHABLE}. */
+    static TopSample fetchSample(Admin admin, ConnectionOptions connection) throws InterruptedException {
+        try {
+            List<Node> brokers = List.copyOf(admin.describeCluster().nodes().get());
+            List<TopicDescription> topics = Topics.describeAllTopics(admin, new ListTopicsOptions().listInternal(true));
+            HealthReport health = HealthReport.addControllers(
+                    ClusterHealth.evaluateHealth(
+                            brokers.stream().map(Node::id).sorted().toList(), topics),
+                    connection);
+            // Committed offsets are read before end offsets, so that a running consumer cannot show a negative lag.
+            List<Group> groups = fetchGroups(admin);
+            Map<TopicPartition, Long> endOffsets = TopicQueries.fetchAvailableOffsets(
+                    admin,
+                    topics.stream()
+                            .flatMap(topic -> TopicQueries.listLedPartitions(topic).stream())
+                            .toList(),
+                    OffsetSpec.latest());
+            return new TopSample(System.nanoTime(), health, brokers, topics, groups, endOffsets);
+        } catch (ExecutionException e) {
+            ClusterHealth unreachable = ClusterHealth.createUnreachable(Objects.requireNonNullElse(e.getCause(), e));
+            return new TopSample(
+                    System.nanoTime(),
+                    HealthReport.addControllers(unreachable, connection),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    Map.of());
+        }
+    }
+
+    private static List<Group> fetchGroups(Admin admin) throws ExecutionException, InterruptedException {
+        Collection<GroupListing> listings = admin.listGroups().valid().get();
+        if (listings.isEmpty()) {
+            return List.of();
+        }
+        Map<String, GroupListing> listingsById = listings.stream()
+                .collect(Collectors.toMap(GroupListing::groupId, listing -> listing, (first, _) -> first));
+        ListConsumerGroupOffsetsResult result = admin.listConsumerGroupOffsets(listingsById.keySet().stream()
+                .collect(Collectors.toMap(groupId -> groupId, _ -> new ListConsumerGroupOffsetsSpec())));
+        List<Group> groups = new ArrayList<>();
+        for (GroupListing listing : listingsById.values()) {
+            Map<TopicPartition, Long> offsets = new HashMap<>();
+            try {
+                result.partitionsToOffsetAndMetadata(listing.groupId()).get().forEach((partition, committed) -> {
+                    if (committed != null) {
+                        offsets.put(partition, committed.offset());
+                    }
+                });
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof RetriableException)) {
+                    throw e;
+                }
+            }
+            groups.add(new Group(
+                    listing.groupId(),
+                    listing.groupState().map(Object::toString).orElse(null),
+                    offsets));
+        }
+        return groups;
+    }
+}

@@ -1,0 +1,55 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.cli.CommandException;
+import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.cli.Table;
+import io.epochlog.kafka.operator.OperatorResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller quorum, as its active controller sees it.
+ *
+ * @param activeId null if no controller is active; the lists are then empty
+ * @param error why {@code activeId} is null
+ */
+public record ControllerHealth(
+        @Nullable Integer activeId,
+        List<Integer> controllerIds,
+        List<Integer> failedIds,
+        @Nullable String error) {
+    /** Longer than a controller failover. */
+    private static final int MAX_TIMEOUT_MS = 3_000;
+
+    /** Asks through any broker, so it needs no access to the controllers' ports. */
+    public static ControllerHealth fetchHealth(ConnectionOptions connection) {
+        int timeoutMs = Math.clamp(connection.getTimeout().toMillis() / 2, 1, MAX_TIMEOUT_MS);
+        try {
+            OperatorResponse.Controllers quorum =
+                    ClusterView.queryCluster(connection, view -> view.fetchControllers(timeoutMs));
+            return new ControllerHealth(quorum.activeId(), quorum.controllerIds(), quorum.failedIds(), null);
+        } catch (CommandException e) {
+            return createUnknown(e.getMessage());
+        }
+    }
+
+    public static ControllerHealth createUnknown(@Nullable String error) {
+        return new ControllerHealth(null, List.of(), List.of(), error);
+    }
+
+    public boolean hasFailure() {
+        return activeId == null || !failedIds.isEmpty();
+    }
+
+    public String formatSummary() {
+        if (activeId == null) {
+            return "controllers: no active controller answered: " + Table.formatCell(error);
+        }
+        return "controllers: %d of %d in the quorum, %d is active%s"
+                .formatted(
+                        controllerIds.size() - failedIds.size(),
+                        controllerIds.size(),
+                        activeId,
+                        failedIds.isEmpty() ? "" : "; failed: " + Table.formatCell(failedIds));
+    }
+}

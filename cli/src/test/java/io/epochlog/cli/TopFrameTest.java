@@ -1,0 +1,87 @@
+package io.epochlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.cli.operator.ControllerHealth;
+import io.epochlog.launcher.ClusterHealth;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Test;
+
+class TopFrameTest {
+    private static final List<Node> NODES = IntStream.range(0, 3)
+            .mapToObj(id -> new Node(id, "host", 9092 + id))
+            .toList();
+    private static final List<Node> LIVE_NODES = NODES.subList(0, 2);
+    private static final TopicPartition FIRST = new TopicPartition("events", 0);
+    private static final TopicPartition SECOND = new TopicPartition("events", 1);
+
+    @Test
+    void computesRatesAndLag() {
+        TopFrame frame = TopFrame.compareSamples(
+                createSample(
+                        0,
+                        Map.of(FIRST, 100L, SECOND, 10L),
+                        List.of(new TopSample.Group("billing", "Stable", Map.of(FIRST, 40L)))),
+                createSample(
+                        2,
+                        Map.of(FIRST, 300L, SECOND, 30L),
+                        List.of(new TopSample.Group("billing", "Stable", Map.of(FIRST, 140L)))));
+
+        assertThat(frame.topics()).containsExactly(new TopFrame.TopicRow("events", 2, 2, 110L));
+        assertThat(frame.groups()).containsExactly(new TopFrame.GroupRow("billing", "Stable", 1, 50L, 160L));
+        assertThat(frame.brokers())
+                .containsExactly(
+                        new TopFrame.BrokerRow(2, null, 0, 2, 2, null),
+                        new TopFrame.BrokerRow(0, "host:9092", 1, 2, 0, 100L),
+                        new TopFrame.BrokerRow(1, "host:9093", 1, 2, 0, 10L));
+    }
+
+    @Test
+    void reportsUnknownLagIfEndOffsetIsUnavailable() {
+        TopSample sample = createSample(
+                0, Map.of(FIRST, 9L), List.of(new TopSample.Group("billing", "Empty", Map.of(FIRST, 1L, SECOND, 1L))));
+
+        assertThat(TopFrame.compareSamples(sample, sample).groups().getFirst().lag())
+                .isNull();
+    }
+
+    @Test
+    void fitsLineCountAndEscapesGroupIds() {
+        TopSample sample = createSample(
+                0,
+                Map.of(FIRST, 1_000L),
+                IntStream.range(0, 100)
+                        .mapToObj(
+                                index -> new TopSample.Group("\033[2J\n" + index, "Empty", Map.of(FIRST, (long) index)))
+                        .toList());
+
+        List<String> lines = TopFrame.compareSamples(sample, sample).formatLines(24);
+
+        assertThat(lines)
+                .hasSize(24)
+                .noneMatch(line -> line.contains("\033"))
+                .anyMatch(line -> line.matches("\\\\x1b\\[2J\\\\x0a0 .* 1,000"));
+        assertThat(lines.getLast()).isEqualTo("(91 more)");
+    }
+
+    private static TopSample createSample(
+            long timeSeconds, Map<TopicPartition, Long> endOffsets, List<TopSample.Group> groups) {
+        List<TopicDescription> topics = List.of(new TopicDescription(
+                "events",
+                false,
+                IntStream.range(0, 2)
+                        .mapToObj(index -> new TopicPartitionInfo(index, NODES.get(index), NODES, LIVE_NODES))
+                        .toList()));
+        HealthReport health = new HealthReport(
+                ClusterHealth.evaluateHealth(List.of(0, 1), topics),
+                new ControllerHealth(1000, List.of(1000), List.of(), null));
+        return new TopSample(TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, endOffsets);
+    }
+}

@@ -1,0 +1,111 @@
+# Prometheus alert rules. Each expression ends with its threshold; MonitoringTest relies on that.
+groups:
+  - name: epochlog
+    rules:
+      - alert: EpochlogNodeDown
+        expr: up{job=~"epochlog.*"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} does not answer scrapes.'
+      - alert: EpochlogNodeNotReady
+        expr: (epochlog_ready or on (job, instance) 0 * epochlog_node) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} runs but does not serve. Its log shows the recovery progress.'
+      - alert: EpochlogNoActiveController
+        expr: (sum by (job) (epochlog_controller_active) or 0 * count by (job) (up{job=~"epochlog.*"})) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: 'No controller is active, so a failed leader cannot be replaced.'
+      - alert: EpochlogControllerFailed
+        expr: max by (job) (epochlog_raft_failed_peers * epochlog_controller_active) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'A controller is not in the quorum. One more failure stops elections.'
+      - alert: EpochlogPartitionsOffline
+        expr: max by (job) (epochlog_controller_offline_partitions * epochlog_controller_active) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} partitions have no leader. epochlog cluster health names them.'
+      - alert: EpochlogPartitionsBelowMinIsr
+        expr: sum by (job) (epochlog_under_min_isr_partitions) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} partitions refuse writes because too few replicas are in sync.'
+      - alert: EpochlogPartitionsUnderReplicated
+        expr: sum by (job) (epochlog_under_replicated_partitions) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} partitions have a replica that is not in sync.'
+      - alert: EpochlogReplicaStopped
+        expr: epochlog_stopped_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} stopped {{ $value }} replicas whose leader contradicts committed records.'
+      - alert: EpochlogForcedElection
+        expr: sum by (job) (increase(epochlog_controller_forced_elections_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'An operator forced an election. Acknowledged records may have moved to quarantine files.'
+      - alert: EpochlogDiskDataLost
+        expr: sum by (job) (increase(epochlog_controller_disk_losses_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'A broker registered with an empty, damaged or old disk.'
+      - alert: EpochlogFrequentBrokerFailures
+        expr: sum by (job) (increase(epochlog_controller_broker_failures_total[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: 'More than five broker failures caused elections within 15 minutes.'
+      - alert: EpochlogDiskSpaceLow
+        expr: epochlog_disk_usable_bytes / epochlog_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left.'
+      - alert: EpochlogDiskFull
+        expr: epochlog_storage_disk_full > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} refuses writes for lack of disk space.'
+      - alert: EpochlogSlowFsync
+        expr: |-
+          histogram_quantile(0.99, sum by (job, instance, le) (rate(epochlog_storage_wal_commit_seconds_bucket[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The p99 of fsync on {{ $labels.instance }} is {{ $value | humanizeDuration }}.'
+      - alert: EpochlogSlowProduce
+        expr: |-
+          histogram_quantile(0.99, sum by (job, instance, le) (rate(epochlog_kafka_produce_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The p99 of Produce requests on {{ $labels.instance }} is {{ $value | humanizeDuration }}.'
+      - alert: EpochlogEventLoopStalls
+        expr: increase(epochlog_event_loop_stalls_total[5m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} stalls repeatedly for 100 ms or more. Check its CPU and garbage collection.'
+      - alert: EpochlogProducerRefused
+        expr: increase(epochlog_kafka_non_idempotent_batches_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} refuses a producer without enable.idempotence=true. Its log names the client.'
+      - alert: EpochlogGroupBehind
+        expr: |-
+          sum by (job, group, topic) (clamp_min(
+            max by (job, topic, partition) (epochlog_partition_high_watermark offset 5m)
+            - on (job, topic, partition) group_right ()
+            max by (job, group, topic, partition) (epochlog_group_committed_offset), 0)) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Group {{ $labels.group | printf "%q" }} has not committed {{ $value }} records of {{ $labels.topic }} that are over 5 minutes old.'

@@ -1,0 +1,168 @@
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/**
+ * Charges each record of one topic exactly once. The key is an account, and the value an amount in cents.
+ *
+ * <p>The database is the only authority on positions: a partition's offset and leader epoch change in the transaction
+ * that changes its charges. Any exception ends the process, and a restart continues from the stored positions.
+ *
+ * <p>Arguments: BOOTSTRAP_SERVERS TOPIC JDBC_URL
+ */
+public final class BillingConsumer implements ConsumerRebalanceListener {
+    private final KafkaConsumer<String, String> consumer;
+    private final Connection database;
+    /** What this process expects in the table {@code positions}, by partition. */
+    private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+
+    private BillingConsumer(KafkaConsumer<String, String> consumer, Connection database) {
+        this.consumer = consumer;
+        this.database = database;
+    }
+
+    public static void main(String[] arguments) throws SQLException {
+        Map<String, Object> settings = Map.of(
+                "bootstrap.servers", arguments[0],
+                "group.id", "billing",
+                "enable.auto.commit", false,
+                // With any other value, the client handles a divergence by itself and does not report it.
+                "auto.offset.reset", "none",
+                "request.timeout.ms", 2_000,
+                "socket.connection.setup.timeout.ms", 2_000,
+                "session.timeout.ms", 6_000,
+                "heartbeat.interval.ms", 1_000);
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+                Connection database = DriverManager.getConnection(arguments[2])) {
+            database.setAutoCommit(false);
+            new BillingConsumer(consumer, database).consumeTopic(arguments[1]);
+        }
+    }
+
+    private void consumeTopic(String topic) throws SQLException {
+        executeUpdate("CREATE TABLE IF NOT EXISTS positions"
+                + " (partition_index INT PRIMARY KEY, next_offset BIGINT, leader_epoch INT)");
+        executeUpdate("CREATE TABLE IF NOT EXISTS charges (partition_index INT, record_offset BIGINT,"
+                + " leader_epoch INT, account TEXT, cents BIGINT, diverged BOOLEAN)");
+        database.commit();
+        consumer.subscribe(List.of(topic), this);
+        while (true) {
+            try {
+                ConsumerRecords<String, String> records = consumer.poll(Duration.ofSeconds(1));
+                for (TopicPartition partition : records.partitions()) {
+                    storeCharges(partition, records.records(partition));
+                }
+            } catch (LogTruncationException truncation) {
+                if (!truncation.divergentOffsets().keySet().containsAll(truncation.partitions())) {
+                    throw truncation;
+                }
+                for (var divergence : truncation.divergentOffsets().entrySet()) {
+                    handleDivergence(divergence.getKey(), divergence.getValue());
+                }
+            }
+        }
+    }
+
+    /** Seeking with the epoch makes the client validate the position with the leader before it fetches. */
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        try {
+            for (TopicPartition partition : partitions) {
+                positions.put(partition, loadPosition(partition));
+                consumer.seek(partition, positions.get(partition));
+            }
+            database.commit();
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot load the positions of " + partitions, e);
+        }
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        positions.keySet().removeAll(partitions);
+    }
+
+    private void storeCharges(TopicPartition partition, List<ConsumerRecord<String, String>> records)
+            throws SQLException {
+        for (ConsumerRecord<String, String> record : records) {
+            executeUpdate(
+                    "INSERT INTO charges VALUES (?, ?, ?, ?, ?, FALSE)",
+                    record.partition(),
+                    record.offset(),
+                    record.leaderEpoch().orElseThrow(),
+                    record.key(),
+                    Long.parseLong(record.value()));
+        }
+        ConsumerRecord<String, String> lastRecord = records.getLast();
+        commitPosition(partition, new OffsetAndMetadata(lastRecord.offset() + 1, lastRecord.leaderEpoch(), ""));
+    }
+
+    /** The log no longer holds the records from {@code divergence} on, and reuses their offsets for other records. */
+    private void handleDivergence(TopicPartition partition, OffsetAndMetadata divergence) throws SQLException {
+        int chargeCount = executeUpdate(
+                "UPDATE charges SET diverged = TRUE WHERE partition_index = ? AND record_offset >= ? AND NOT diverged",
+                partition.partition(),
+                divergence.offset());
+        commitPosition(partition, divergence);
+        consumer.seek(partition, divergence);
+        System.out.printf(
+                "partition=%s diverged at offset=%d; %d charges need review%n",
+                partition, divergence.offset(), chargeCount);
+    }
+
+    /** A compare-and-set, so that a member that lost the partition without noticing cannot charge a record again. */
+    private void commitPosition(TopicPartition partition, OffsetAndMetadata position) throws SQLException {
+        OffsetAndMetadata expected = positions.put(partition, position);
+        int rowCount = executeUpdate(
+                "UPDATE positions SET next_offset = ?, leader_epoch = ?"
+                        + " WHERE partition_index = ? AND next_offset = ? AND leader_epoch = ?",
+                position.offset(),
+                position.leaderEpoch().orElse(-1),
+                partition.partition(),
+                expected.offset(),
+                expected.leaderEpoch().orElse(-1));
+        if (rowCount != 1) {
+            database.rollback();
+            throw new IllegalStateException("another member has moved partition=" + partition + " from " + expected);
+        }
+        database.commit();
+        // Only for lag monitoring: this program never reads the group's offsets.
+        consumer.commitAsync(Map.of(partition, position), null);
+    }
+
+    private OffsetAndMetadata loadPosition(TopicPartition partition) throws SQLException {
+        executeUpdate("INSERT INTO positions VALUES (?, 0, -1) ON CONFLICT DO NOTHING", partition.partition());
+        try (PreparedStatement query =
+                database.prepareStatement("SELECT next_offset, leader_epoch FROM positions WHERE partition_index = ?")) {
+            query.setInt(1, partition.partition());
+            ResultSet row = query.executeQuery();
+            row.next();
+            return new OffsetAndMetadata(row.getLong(1), Optional.of(row.getInt(2)).filter(epoch -> epoch >= 0), "");
+        }
+    }
+
+    private int executeUpdate(String sql, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = database.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+            }
+            return statement.executeUpdate();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.epochlog.systemtests.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.launcher.Installation;
+import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.Polling;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.ExternalPrograms;
+import io.epochlog.systemtests.fixture.LogRecord;
+import io.epochlog.systemtests.fixture.StockClients;
+import io.epochlog.systemtests.fixture.TestProcess;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compiles and runs examples/BillingConsumer.java, on SQLite, through a forced election that loses charged records. */
+class BillingExampleTest {
+    private static final String TOPIC = "charges";
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chargesEachRecordOnceAndMarksDivergedCharges(boolean isKilledDuringElection) throws Exception {
+        LocalCluster cluster = fixture.getCluster();
+        fixture.getClients().createTopic(TOPIC, 1);
+        produceCharges(100, 5);
+        try (TestProcess firstProcess = createConsumer().start()) {
+            waitForCharges(firstProcess);
+            cluster.waitUntilHealthy();
+            cluster.killNode(0);
+            produceCharges(200, 3);
+            List<LogRecord> lostRecords = waitForCharges(firstProcess).subList(5, 8);
+            if (isKilledDuringElection) {
+                firstProcess.getProcess().destroyForcibly().waitFor();
+            }
+
+            forceElectionOfStaleBroker();
+            produceCharges(300, 10);
+
+            try (TestProcess secondProcess =
+                    isKilledDuringElection ? createConsumer().start() : null) {
+                TestProcess consumer = isKilledDuringElection ? secondProcess : firstProcess;
+                consumer.waitForOutput("partition=charges-0 diverged at offset=5; 3 charges need review");
+                assertThat(waitForCharges(consumer)).hasSize(15);
+                assertThat(readCharges(true)).isEqualTo(lostRecords);
+            }
+        }
+    }
+
+    private void forceElectionOfStaleBroker() {
+        LocalCluster cluster = fixture.getCluster();
+        List.of(1, 2).forEach(cluster::pauseNode);
+        List.of(1, 2).forEach(cluster::killNode);
+        cluster.startNode(0);
+        Polling.pollUntil(
+                        StockClients.TIMEOUT,
+                        StockClients.POLL_TIMEOUT,
+                        () -> fixture.runCommand(
+                                "partition", "force-election", TOPIC, "0", "--broker", "0", "--accept-data-loss"),
+                        result -> result.exitCode() == 0)
+                .assertSuccess();
+        cluster.startCluster();
+    }
+
+    private TestProcess createConsumer() {
+        return new TestProcess(
+                ExternalPrograms.getJava(),
+                "-XX:TieredStopAtLevel=1",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Dlogback.configurationFile=cli-logback.xml",
+                "-cp",
+                Installation.getClassPath(),
+                Installation.getHomeDirectory()
+                        .resolve("examples/BillingConsumer.java")
+                        .toString(),
+                fixture.getBootstrapServers(),
+                TOPIC,
+                getJdbcUrl());
+    }
+
+    private void produceCharges(int firstCents, int recordCount) throws Exception {
+        try (KafkaProducer<String, String> producer = fixture.getClients().createProducer(Map.of())) {
+            for (int index = 0; index < recordCount; index++) {
+                producer.send(new ProducerRecord<>(TOPIC, "account-" + index, Integer.toString(firstCents + index)))
+                        .get();
+            }
+        }
+    }
+
+    /** Waits until the valid charges equal the log, and returns them. */
+    private List<LogRecord> waitForCharges(TestProcess consumer) {
+        List<LogRecord> log = fixture.getClients().readTopic(TOPIC);
+        assertThat(Polling.pollUntil(
+                        StockClients.TIMEOUT, StockClients.POLL_TIMEOUT, () -> readCharges(false), log::equals))
+                .as(consumer::readErrorOutput)
+                .isEqualTo(log);
+        return log;
+    }
+
+    private List<LogRecord> readCharges(boolean diverged) {
+        List<LogRecord> charges = new ArrayList<>();
+        try (Connection database = DriverManager.getConnection(getJdbcUrl())) {
+            if (database.getMetaData().getTables(null, null, "charges", null).next()) {
+                ResultSet row = database.createStatement()
+                        .executeQuery(
+                                "SELECT partition_index, record_offset, account, cents FROM charges WHERE diverged = "
+                                        + diverged + " ORDER BY record_offset");
+                while (row.next()) {
+                    charges.add(new LogRecord(row.getInt(1), row.getLong(2), row.getString(3), row.getString(4)));
+                }
+            }
+            return charges;
+        } catch (SQLException e) {
+            throw new AssertionError("cannot read " + getJdbcUrl(), e);
+        }
+    }
+
+    private String getJdbcUrl() {
+        return "jdbc:sqlite:" + directory.resolve("billing.db") + "?busy_timeout=30000";
+    }
+}
