@@ -59,8 +59,7 @@ final class ClusterTopCommand implements Callable<Integer> {
                 TerminalScreen.Size size = screen.querySize();
                 List<String> lines = new ArrayList<>(
                         TopFrame.compareSamples(previous, current).formatLines(size.lineCount() - 1));
-                lines.addFirst("epochlog top  %tT  Ctrl-C quits"
-                        .formatted(LocalTime.now(ZoneId.systemDefault())));
+                lines.addFirst("epochlog top  %tT  Ctrl-C quits".formatted(LocalTime.now(ZoneId.systemDefault())));
                 screen.drawLines(lines, size);
                 previous = current;
                 current = fetchNextSample(admin);

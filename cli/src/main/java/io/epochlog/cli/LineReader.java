@@ -1,11 +1,11 @@
 package io.epochlog.cli;
 
-import java.util.HexFormat;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream at LF or CRLF without decoding it, so that any ASCII-based encoding passes through. */
@@ -51,7 +51,8 @@ final class LineReader {
     private static int skipByteOrderMark(byte[] firstLine) {
         String prefix = HexFormat.of().formatHex(firstLine, 0, Math.min(firstLine.length, 3));
         if (prefix.startsWith("fffe") || prefix.startsWith("feff")) {
-            throw new CommandException("the input is in UTF-16, which cannot be split into lines as bytes; convert it to UTF-8");
+            throw new CommandException(
+                    "the input is in UTF-16, which cannot be split into lines as bytes; convert it to UTF-8");
         }
         return prefix.equals("efbbbf") ? 3 : 0;
     }

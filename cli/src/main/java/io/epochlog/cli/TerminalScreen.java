@@ -1,12 +1,12 @@
 package io.epochlog.cli;
 
-import java.util.stream.Collectors;
 import java.io.Console;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The alternate screen of an ANSI terminal. The terminal is restored on close and when a signal ends the JVM. */
 final class TerminalScreen implements AutoCloseable {
@@ -35,7 +35,9 @@ final class TerminalScreen implements AutoCloseable {
 
     /** Asks again on every call, because the JDK does not report a resized terminal. */
     Size querySize() throws IOException {
-        Process stty = new ProcessBuilder("stty", "size").redirectInput(new File("/dev/tty")).start();
+        Process stty = new ProcessBuilder("stty", "size")
+                .redirectInput(new File("/dev/tty"))
+                .start();
         String size = new String(stty.getInputStream().readAllBytes(), StandardCharsets.US_ASCII).strip();
         if (!size.matches("[1-9]\\d* [1-9]\\d*")) {
             return DEFAULT_SIZE;
@@ -48,7 +50,9 @@ final class TerminalScreen implements AutoCloseable {
     void drawLines(List<String> lines, Size size) {
         writeText(lines.stream()
                 .limit(size.lineCount())
-                .map(line -> line.length() < size.columnCount() ? line : line.substring(0, Math.max(0, size.columnCount() - 2)) + ">")
+                .map(line -> line.length() < size.columnCount()
+                        ? line
+                        : line.substring(0, Math.max(0, size.columnCount() - 2)) + ">")
                 .collect(Collectors.joining("\n\033[K", "\033[H\033[K", "\033[J")));
     }
 

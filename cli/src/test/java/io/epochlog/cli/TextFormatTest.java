@@ -1,7 +1,7 @@
 package io.epochlog.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -15,10 +15,13 @@ class TextFormatTest {
     @Test
     void dropsUtf8ByteOrderMarkAndRefusesUtf16() throws IOException {
         byte[] utf8 = "\uFEFFkey:value\r\n".getBytes(StandardCharsets.UTF_8);
-        assertThat(new LineReader(new ByteArrayInputStream(utf8), 100).readLine()).asString().isEqualTo("key:value");
+        assertThat(new LineReader(new ByteArrayInputStream(utf8), 100).readLine())
+                .asString()
+                .isEqualTo("key:value");
 
         byte[] utf16 = "\uFEFFkey:value\r\n".getBytes(StandardCharsets.UTF_16LE);
-        assertThatThrownBy(new LineReader(new ByteArrayInputStream(utf16), 100)::readLine).hasMessageContaining("UTF-16");
+        assertThatThrownBy(new LineReader(new ByteArrayInputStream(utf16), 100)::readLine)
+                .hasMessageContaining("UTF-16");
     }
 
     @Test

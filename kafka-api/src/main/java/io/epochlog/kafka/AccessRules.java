@@ -57,7 +57,7 @@ final class AccessRules {
         return switch (request) {
             case OperatorRequest.DescribeCluster _,
                     OperatorRequest.DescribeControllers _,
-OperatorRequest.DescribeTopic _,
+                    OperatorRequest.DescribeTopic _,
                     OperatorRequest.DescribeReplicas _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;
             default -> AclOperation.ALTER;

@@ -52,7 +52,7 @@ public final class KafkaApi {
                 new LeaderResolver(controller, replicas),
                 new DiskReadLimiter(settings.maxColdReadBytes()),
                 new RefusalLog(runtime),
- new RequestLatencies(runtime.metrics()));
+                new RequestLatencies(runtime.metrics()));
         sessions = new SessionRegistry(runtime, settings, replicas, context.refusals());
         apis = new ApiRegistry(context);
         registerSecurityApis();

@@ -59,7 +59,7 @@ final class NodeAssembly {
         this.failureHandler = failureHandler;
         security = NodeSecurity.load(config);
         FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
-        metrics = new PrometheusMetrics(config.getValue(Catalog.METRICS_MAX_SERIES));
+        metrics = new PrometheusMetrics(config.getMaxSeriesCount());
         NodeMetrics.registerMetrics(metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), disk);
         stateLoop = startIoLoop("state");
         TcpPeerNetwork network = new TcpPeerNetwork(

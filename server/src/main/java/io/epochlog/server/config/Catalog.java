@@ -60,11 +60,11 @@ public final class Catalog {
             "For other nodes. auto is 9093 on a broker, and a controller's own port in controllers.");
     public static final Setting<Long> METRICS_PORT =
             define("metrics.port", ValueType.PORT, "9094", "HTTP: /metrics, /health/live and /health/ready.");
-    public static final Setting<Long> METRICS_MAX_SERIES = define(
+    public static final Setting<Optional<Long>> METRICS_MAX_SERIES = define(
             "metrics.max.series",
-            createRange("series", 0, 1_000_000),
-            "50000",
-            "Of each metric that has a value for every partition. With 0, /metrics shows no topic or group name.");
+            createRange("series", 0, 1_000_000).allowAuto(),
+            "auto",
+            "Of each metric that names topics or groups. auto is 50000, or 0 if clients authenticate, because /metrics is not authenticated.");
     public static final Setting<String> RACK =
             define("rack", ValueType.LABEL, "", "Replicas of a partition go to different racks where possible.");
     public static final Setting<Optional<String>> MACHINE = define(

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeConfig {
     private static final int DEFAULT_BROKER_PEER_PORT = 9093;
     private static final int MAX_FILE_BYTES = 1 << 20;
+    private static final long AUTO_MAX_SERIES_COUNT = 50_000;
     private static final int MAX_AUTO_NETWORK_THREADS = 4;
 
     private final Map<String, String> textsByKey = new TreeMap<>();
@@ -119,6 +120,11 @@ public final class NodeConfig {
     public InetSocketAddress getMetricsAddress() {
         return new InetSocketAddress(
                 listenAddress, getValue(Catalog.METRICS_PORT).intValue());
+    }
+
+    /** ACLs hide the names of topics and groups, so by default the unauthenticated metrics port does too. */
+    public long getMaxSeriesCount() {
+        return getValue(Catalog.METRICS_MAX_SERIES).orElse(authenticatesClients() ? 0 : AUTO_MAX_SERIES_COUNT);
     }
 
     public InetSocketAddress getPeerAddress() {
