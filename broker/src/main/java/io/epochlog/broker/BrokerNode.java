@@ -10,6 +10,7 @@ import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.ReplicaManager;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
 import io.epochlog.storage.WalLogStore;
@@ -17,6 +18,7 @@ import java.io.IOException;
 
 /** A whole broker on a {@link NodeRuntime}. The server and the simulator both run this class. */
 public final class BrokerNode {
+    private final EventLoop loop;
     private final LogStore store;
     private final ControllerClient controller;
     private final ReplicaManager replicas;
@@ -24,6 +26,7 @@ public final class BrokerNode {
 
     private BrokerNode(NodeRuntime runtime, BrokerSettings settings, LogStore store) {
         this.store = store;
+        loop = runtime.loop();
         controller = new ControllerClient(
                 runtime,
                 settings.controllers(),
@@ -47,6 +50,11 @@ public final class BrokerNode {
     /** Accepts a Kafka client. Any thread may call this. */
     public ClientSession openSession(ClientConnection connection) {
         return kafkaApi.openSession(connection);
+    }
+
+    /** Hands over leaderships and leaves ISRs, then runs {@code onReady} to end the process. Call on the state thread. */
+    public void prepareStop(Runnable onReady) {
+        new GracefulStop(loop, controller, store, onReady).start();
     }
 
     public boolean isServing() {

@@ -167,6 +167,15 @@ final class ActiveController {
                 membership.setDraining(batch, drain.brokerId(), drain.draining());
             case ControllerRequest.Decommission decommission -> decommissionBroker(batch, decommission.brokerId());
             case ControllerRequest.DescribeControllers _ -> reply = describeControllers(batch);
+            case ControllerRequest.StopBroker stop -> {
+                detector.recordStopping(stop.broker());
+                updateLiveness(batch);
+            }
+            case ControllerRequest.SetReassignmentThrottle throttle ->
+                reassignments.setThrottle(batch, throttle.bytesPerSecond());
+            case ControllerRequest.ListReassignments _ ->
+                reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
+            case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
         }
         return reply;
     }
@@ -192,7 +201,7 @@ final class ActiveController {
             reassignments.reassignPartition(
                     batch,
                     partitionId,
-                    placer.replaceReplicas(Reassignments.getFinalReplicas(batch.getPartition(partitionId))));
+                    placer.replaceReplicas(batch.getPartition(partitionId).getFinalReplicas()));
         }
         membership.setDraining(batch, brokerId, true);
     }

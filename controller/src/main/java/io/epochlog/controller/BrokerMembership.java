@@ -10,6 +10,7 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -110,9 +111,12 @@ final class BrokerMembership {
             if (evidence.declaredLost()) {
                 batch.addRecord(new ControllerRecord.PutEvidence(brokerId, evidence.withDeclaredLost(false)));
             }
+            Metrics.Counter counter = !broker.live()
+                    ? metrics.brokerRevivals
+                    : detector.isStopping(broker) ? metrics.brokerStops : metrics.brokerFailures;
             batch.addCommitCallback(() -> {
-                (broker.live() ? metrics.brokerFailures : metrics.brokerRevivals).increment();
-                LOG.info("Broker {} {}: {}", broker.identity(), broker.live() ? "has failed" : "is live again", reason);
+                counter.increment();
+                LOG.info("Broker {} {}: {}", broker.identity(), broker.live() ? "is down" : "is live again", reason);
             });
             if (replicaCount >= replicaLimit) {
                 break;

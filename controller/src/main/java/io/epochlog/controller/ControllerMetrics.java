@@ -12,6 +12,7 @@ import java.util.Objects;
 final class ControllerMetrics {
     final Metrics.Counter brokerFailures;
     final Metrics.Counter brokerRevivals;
+    final Metrics.Counter brokerStops;
     final Metrics.Counter diskLosses;
     final Metrics.Counter reassignments;
     final Metrics.Counter rejectedProposals;
@@ -20,6 +21,7 @@ final class ControllerMetrics {
 
     ControllerMetrics(Metrics metrics) {
         brokerFailures = metrics.createCounter("controller_broker_failures_total", "Brokers declared failed.");
+        brokerStops = metrics.createCounter("controller_broker_stops_total", "Brokers that announced their stop.");
         brokerRevivals = metrics.createCounter(
                 "controller_broker_revivals_total", "Failed brokers that returned in the same incarnation.");
         diskLosses = metrics.createCounter(

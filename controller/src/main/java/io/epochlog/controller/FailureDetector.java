@@ -67,7 +67,7 @@ final class FailureDetector {
         int suspectCount = 0;
         for (BrokerState broker : brokers) {
             Health health = findHealth(broker);
-            if (health != null && broker.live() && !health.ended) {
+            if (health != null && broker.live() && !health.ended && !health.stopping) {
                 liveCount++;
                 suspectCount += isFailing(health) ? 1 : 0;
                 long probeIntervalMs = settings.sessionTimeoutMs() / 4;
@@ -128,6 +128,15 @@ final class FailureDetector {
         }
     }
 
+    /** The incarnation has announced its stop, so its heartbeats no longer keep it live. */
+    void recordStopping(BrokerIncarnation identity) {
+        BrokerState broker = committedState.get().getImage().findBroker(identity.brokerId());
+        Health health = broker != null && broker.identity().equals(identity) ? findHealth(broker) : null;
+        if (health != null) {
+            health.stopping = true;
+        }
+    }
+
     /** A leader that reaches none of its followers is not given leadership again at once. */
     void recordHandOver(BrokerIncarnation identity) {
         Health health = healthByBroker.get(identity.brokerId());
@@ -149,7 +158,9 @@ final class FailureDetector {
                     : null;
         }
         long graceMs = observedMs < graceEndMs ? settings.graceMs() : 0;
-        if (health.ended) {
+        if (health.stopping) {
+            return "it is stopping";
+        } else if (health.ended) {
             return "its process has ended";
         } else if (observedMs - health.lastHeardMs > settings.sessionTimeoutMs() + graceMs) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
@@ -157,6 +168,11 @@ final class FailureDetector {
             return "a WAL write has taken " + health.walStallMs + " ms";
         }
         return null;
+    }
+
+    boolean isStopping(BrokerState broker) {
+        Health health = findHealth(broker);
+        return health != null && health.stopping;
     }
 
     /** Returns whether the broker may be about to fail, so that another is a better leader. */
@@ -192,7 +208,7 @@ final class FailureDetector {
     }
 
     private boolean isFailing(Health health) {
-        return health.ended || isSilent(health) || isStalling(health);
+        return health.ended || health.stopping || isSilent(health) || isStalling(health);
     }
 
     private boolean isSilent(Health health) {
@@ -250,6 +266,7 @@ final class FailureDetector {
         private @Nullable WalPosition walPosition;
         private boolean probing;
         private boolean ended;
+        private boolean stopping;
 
         Health(long incarnation, long lastHeardMs, long healthySinceMs) {
             this.incarnation = incarnation;

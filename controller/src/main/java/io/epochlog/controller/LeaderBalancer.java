@@ -44,7 +44,7 @@ final class LeaderBalancer {
 
     void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
-        int preferredId = Reassignments.getFinalReplicas(partition).getFirst();
+        int preferredId = partition.getFinalReplicas().getFirst();
         if (partition.leader() != null && partition.leader().brokerId() == preferredId) {
             throw new RequestException(
                     ControllerError.ELECTION_NOT_NEEDED, "the preferred brokerId=" + preferredId + " already leads");
@@ -58,8 +58,7 @@ final class LeaderBalancer {
     }
 
     private boolean moveToPreferred(WriteBatch batch, PartitionId partitionId) {
-        int preferredId =
-                Reassignments.getFinalReplicas(batch.getPartition(partitionId)).getFirst();
+        int preferredId = batch.getPartition(partitionId).getFinalReplicas().getFirst();
         return !batch.getBroker(preferredId).draining()
                 && elections.moveLeadership(batch, partitionId, brokerId -> brokerId == preferredId);
     }

@@ -26,7 +26,8 @@ final class PartitionTransitions {
                 orderedIsr,
                 state.lastStart(),
                 kind == ElectionKind.FORCED ? epoch : state.lastForcedEpoch(),
-                kind == ElectionKind.RECOVERY ? epoch : state.lastRecoveryEpoch());
+                kind == ElectionKind.RECOVERY ? epoch : state.lastRecoveryEpoch(),
+                state.minLogStartOffset());
     }
 
     /** R1: every assignment change increments the epoch. */
@@ -43,11 +44,16 @@ final class PartitionTransitions {
                 state.isr(),
                 state.lastStart(),
                 state.lastForcedEpoch() == pendingEpoch ? epoch : state.lastForcedEpoch(),
-                state.lastRecoveryEpoch() == pendingEpoch ? epoch : state.lastRecoveryEpoch());
+                state.lastRecoveryEpoch() == pendingEpoch ? epoch : state.lastRecoveryEpoch(),
+                state.minLogStartOffset());
     }
 
     static PartitionState changeIsr(
             PartitionState state, List<BrokerIncarnation> isr, @Nullable LineageEntry lastStart) {
+        // A forced election can restart the log below the deleted offset, and its new records are not deleted.
+        long minLogStartOffset = lastStart == null || lastStart.equals(state.lastStart())
+                ? state.minLogStartOffset()
+                : Math.min(state.minLogStartOffset(), lastStart.startOffset());
         return new PartitionState(
                 state.replicas(),
                 state.targetReplicas(),
@@ -57,7 +63,22 @@ final class PartitionTransitions {
                 isr,
                 lastStart,
                 state.lastForcedEpoch(),
-                state.lastRecoveryEpoch());
+                state.lastRecoveryEpoch(),
+                minLogStartOffset);
+    }
+
+    static PartitionState deleteRecords(PartitionState state, long minLogStartOffset) {
+        return new PartitionState(
+                state.replicas(),
+                state.targetReplicas(),
+                state.leader(),
+                state.epoch(),
+                state.version() + 1,
+                state.isr(),
+                state.lastStart(),
+                state.lastForcedEpoch(),
+                state.lastRecoveryEpoch(),
+                minLogStartOffset);
     }
 
     /** R5: the new version tells the leader that its proposal can never succeed. */

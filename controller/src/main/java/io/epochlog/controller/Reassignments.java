@@ -2,6 +2,7 @@ package io.epochlog.controller;
 
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerError;
@@ -24,11 +25,6 @@ final class Reassignments {
         this.elections = elections;
     }
 
-    /** Returns the assignment that the partition has, or is moving to. */
-    static List<Integer> getFinalReplicas(PartitionState partition) {
-        return partition.targetReplicas().isEmpty() ? partition.replicas() : partition.targetReplicas();
-    }
-
     void reassignPartition(WriteBatch batch, PartitionId partitionId, List<Integer> targetReplicas) {
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
         TopicValidation.checkAssignment(batch.getState(), targetReplicas);
@@ -36,7 +32,7 @@ final class Reassignments {
                 targetReplicas.size(),
                 RequestException.requireTopic(batch.getImage(), partitionId.topicId())
                         .config());
-        if (targetReplicas.equals(getFinalReplicas(partition))) {
+        if (targetReplicas.equals(partition.getFinalReplicas())) {
             return;
         }
         if (partition.targetReplicas().isEmpty()) {
@@ -57,6 +53,17 @@ final class Reassignments {
                     ControllerError.NO_REASSIGNMENT_IN_PROGRESS, "the partition is not being reassigned");
         }
         reassignPartition(batch, partitionId, batch.getState().getOriginalReplicas(partitionId));
+    }
+
+    void setThrottle(WriteBatch batch, long bytesPerSecond) {
+        if (bytesPerSecond < 1) {
+            throw new RequestException(
+                    ControllerError.INVALID_CONFIG,
+                    "the reassignment throttle of bytesPerSecond=" + bytesPerSecond + " is not positive");
+        }
+        if (bytesPerSecond != batch.getImage().getReassignmentThrottle()) {
+            batch.changeImage(new MetadataRecord.SetReassignmentThrottle(bytesPerSecond));
+        }
     }
 
     /** Takes the next step, if any, after an epoch start, an ISR change or the return of a member. */

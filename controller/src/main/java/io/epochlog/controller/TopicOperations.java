@@ -105,7 +105,7 @@ final class TopicOperations {
         if (config.getMinInSyncReplicas() > topic.config().getMinInSyncReplicas()) {
             topic.partitions()
                     .forEach(partition -> TopicValidation.checkReplicationFactor(
-                            Reassignments.getFinalReplicas(partition).size(), config));
+                            partition.getFinalReplicas().size(), config));
         }
         if (!request.validateOnly() && !config.equals(topic.config())) {
             batch.changeImage(new MetadataRecord.PutTopic(topic.id(), topic.name(), config));
@@ -131,6 +131,19 @@ final class TopicOperations {
                 new ControllerRecord.SetFirstEpoch(Math.max(batch.getState().getFirstEpoch(), highestEpoch + 1)));
         batch.changeImage(new MetadataRecord.RemoveTopic(topicId));
         batch.countInputs(topic.partitions().size());
+    }
+
+    /** The deletion is part of the metadata, so it holds for whichever replica leads later. */
+    void deleteRecords(WriteBatch batch, ControllerRequest.DeleteRecords request) {
+        PartitionState partition = RequestException.requirePartition(batch.getImage(), request.partitionId());
+        if (request.epoch() != partition.epoch()) {
+            throw new RequestException(
+                    ControllerError.STALE_EPOCH,
+                    "epoch=" + request.epoch() + " is not the partition's epoch=" + partition.epoch());
+        }
+        if (request.offset() > partition.minLogStartOffset()) {
+            batch.putPartition(request.partitionId(), PartitionTransitions.deleteRecords(partition, request.offset()));
+        }
     }
 
     private List<List<Integer>> assignPartitions(
@@ -180,12 +193,12 @@ final class TopicOperations {
             records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
                     new PartitionId(topicId, index++),
                     new PartitionState(
-                            replicas, List.of(), leader, batch.getState().getFirstEpoch(), 0, isr, null, -1, -1))));
+                            replicas, List.of(), leader, batch.getState().getFirstEpoch(), 0, isr, null, -1, -1, 0))));
         }
         batch.addRecords(records);
     }
 
     private static int getReplicationFactor(Topic topic) {
-        return Reassignments.getFinalReplicas(topic.partitions().getFirst()).size();
+        return topic.partitions().getFirst().getFinalReplicas().size();
     }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.controller;
 
 import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicSetting;
@@ -14,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** Checks of topic names, settings and assignments. Each throws {@link RequestException}. */
 final class TopicValidation {
-    static final int MIN_REPLICATION_FACTOR = 3;
+    static final int MIN_REPLICATION_FACTOR = PartitionState.MIN_REPLICA_COUNT;
 
     private static final int MAX_REPLICATION_FACTOR = 16;
     private static final int MAX_NAME_LENGTH = 249;

@@ -116,7 +116,7 @@ class ScaleTest {
                 records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
                         partitionId,
                         new PartitionState(
-                                old.replicas(), List.of(), old.leader(), epoch, epoch, old.isr(), start, -1, -1))));
+                                old.replicas(), List.of(), old.leader(), epoch, epoch, old.isr(), start, -1, -1, 0))));
             }
         }
         state.replayRecords(epoch, records);

@@ -30,6 +30,18 @@ record BrokerContext(
         return controller.getImage();
     }
 
+    /** Like {@link #sendToController}, as a part of {@code barrier}, for a reply that is a success or an error. */
+    void forwardToController(
+            ControllerRequest request, int clientTimeoutMs, CompletionBarrier barrier, Consumer<ApiError> onError) {
+        barrier.addPart();
+        sendToController(request, clientTimeoutMs, reply -> {
+            if (reply instanceof ControllerReply.Failure failure) {
+                onError.accept(ApiError.convertFailure(failure));
+            }
+            barrier.completePart();
+        });
+    }
+
     /** Sends a request on a client's behalf. A {@code clientTimeoutMs} that is not positive selects the default. */
     void sendToController(ControllerRequest request, int clientTimeoutMs, Consumer<ControllerReply> callback) {
         long timeoutMs = clientTimeoutMs > 0

@@ -1,5 +1,6 @@
 package io.epochlog.kafka;
 
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicSetting;
@@ -84,19 +85,26 @@ final class DescribeConfigsHandler {
                     Errors.INVALID_REQUEST,
                     "resourceType=" + resource.resourceType() + " is not supported; describe a topic or a broker");
         }
-        if (name.equals(Integer.toString(context.runtime().nodeId()))) {
+        if (!name.isEmpty()) {
+            if (!name.equals(Integer.toString(context.runtime().nodeId()))) {
+                return new ApiError(
+                        Errors.INVALID_REQUEST,
+                        "broker=" + context.runtime().nodeId() + " cannot describe broker=" + name);
+            }
             context.settings()
                     .brokerConfig()
                     .forEach((key, value) -> entries.add(createEntry(key, value, ConfigSource.STATIC_BROKER_CONFIG)
                             .setReadOnly(true)));
-            return null;
         }
-        // The empty name selects the cluster-wide dynamic defaults, of which there are none.
-        return name.isEmpty()
-                ? null
-                : new ApiError(
-                        Errors.INVALID_REQUEST,
-                        "broker=" + context.runtime().nodeId() + " cannot describe broker=" + name);
+        // The empty name selects the cluster-wide settings.
+        long throttle = context.getImage().getReassignmentThrottle();
+        entries.add(createEntry(
+                AlterConfigsHandler.THROTTLE_KEY,
+                Long.toString(throttle),
+                throttle == MetadataImage.DEFAULT_REASSIGNMENT_THROTTLE
+                        ? ConfigSource.DEFAULT_CONFIG
+                        : ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG));
+        return null;
     }
 
     private static DescribeConfigsResourceResult createEntry(String key, String value, ConfigSource source) {

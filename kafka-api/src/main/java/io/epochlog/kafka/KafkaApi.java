@@ -5,10 +5,14 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
@@ -19,8 +23,10 @@ import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -58,6 +64,7 @@ public final class KafkaApi {
         registerSecurityApis();
         registerDataApis();
         registerAdminApis();
+        registerClusterChangeApis();
         GroupHandler groupHandler = new GroupHandler(groups, context.refusals());
         for (ApiKeys apiKey : GroupService.API_KEYS) {
             apis.registerDecoder(
@@ -153,5 +160,37 @@ public final class KafkaApi {
                 StartMode.SERIAL,
                 DescribeLogDirsRequestData::new,
                 new DescribeLogDirsHandler(context)::handleRequest);
+    }
+
+    private void registerClusterChangeApis() {
+        AlterConfigsHandler configs = new AlterConfigsHandler(context);
+        apis.registerHandler(
+                ApiKeys.ALTER_CONFIGS, StartMode.SERIAL, AlterConfigsRequestData::new, configs::handleAlterConfigs);
+        apis.registerHandler(
+                ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+                StartMode.SERIAL,
+                IncrementalAlterConfigsRequestData::new,
+                configs::handleIncrementalAlterConfigs);
+        apis.registerHandler(
+                ApiKeys.CREATE_PARTITIONS,
+                StartMode.SERIAL,
+                CreatePartitionsRequestData::new,
+                new CreatePartitionsHandler(context)::handleRequest);
+        apis.registerHandler(
+                ApiKeys.DELETE_RECORDS,
+                StartMode.SERIAL,
+                DeleteRecordsRequestData::new,
+                new DeleteRecordsHandler(context)::handleRequest);
+        ReassignmentHandler reassignments = new ReassignmentHandler(context);
+        apis.registerHandler(
+                ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+                StartMode.SERIAL,
+                AlterPartitionReassignmentsRequestData::new,
+                reassignments::handleAlterRequest);
+        apis.registerHandler(
+                ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+                StartMode.SERIAL,
+                ListPartitionReassignmentsRequestData::new,
+                reassignments::handleListRequest);
     }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.kafka;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.PartitionLog;
@@ -155,9 +156,15 @@ final class OffsetLookupHandler {
         PartitionLog log = leader.getLog();
         if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-            long startOffset = log.getLogStartOffset();
-            onFound.accept(new TimestampLookup.Found(
-                    startOffset, -1, log.getEpochHistory().findEpochAt(startOffset)));
+            Runnable answer = () -> onFound.accept(new TimestampLookup.Found(
+                    log.getLogStartOffset(), -1, log.getEpochHistory().findEpochAt(log.getLogStartOffset())));
+            PartitionState state = context.getImage().findPartition(leader.getPartitionId());
+            if (state != null && state.minLogStartOffset() > log.getLogStartOffset()) {
+                // A new leader finishes removing deleted records when it commits its epoch.
+                confirmHighWatermark(leader, onError, answer);
+            } else {
+                answer.run();
+            }
         } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
             confirmHighWatermark(
                     leader,

@@ -60,6 +60,10 @@ final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.DeclareLost(broker), sender, callback);
             case OperatorRequest.ForceElection(PartitionId partitionId, int brokerId) ->
                 forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId), sender, callback);
+            case OperatorRequest.SetDraining(int brokerId, boolean draining) ->
+                forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), sender, callback);
+            case OperatorRequest.Decommission(int brokerId) ->
+                forwardRequest(new ControllerRequest.Decommission(brokerId), sender, callback);
         }
     }
 
@@ -106,7 +110,7 @@ final class OperatorHandler implements RequestDecoder {
         return new OperatorResponse.Replicas(replicas);
     }
 
-    /** These requests can give up data, so each is logged. */
+    /** These requests can give up or move data, so each is logged. */
     private void forwardRequest(ControllerRequest request, InetAddress sender, Consumer<OperatorResponse> callback) {
         LOG.warn("operator at {} requested {}", sender.getHostAddress(), request);
         context.sendToController(

@@ -92,17 +92,11 @@ final class TopicAdminHandler {
                     result.setErrorCode(refusal.getCode()).setErrorMessage(refusal.message());
                     continue;
                 }
-                barrier.addPart();
-                context.sendToController(
+                context.forwardToController(
                         new ControllerRequest.DeleteTopic(KafkaIds.toUuid(result.topicId())),
                         request.timeoutMs(),
-                        reply -> {
-                            if (reply instanceof ControllerReply.Failure failure) {
-                                ApiError error = ApiError.convertFailure(failure);
-                                result.setErrorCode(error.getCode()).setErrorMessage(error.message());
-                            }
-                            barrier.completePart();
-                        });
+                        barrier,
+                        error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message()));
             }
             barrier.completePart();
         });

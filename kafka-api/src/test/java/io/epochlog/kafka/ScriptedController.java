@@ -84,7 +84,7 @@ final class ScriptedController {
         for (int index = 0; index < partitionCount; index++) {
             records.add(new MetadataRecord.PutPartition(
                     new PartitionId(topicId, index),
-                    new PartitionState(List.of(1, 2, 3), List.of(), getIdentity(1), 1, 1, isr, null, -1, -1)));
+                    new PartitionState(List.of(1, 2, 3), List.of(), getIdentity(1), 1, 1, isr, null, -1, -1, 0)));
         }
         commitRecords(records);
         return image.findTopic(topicId);
@@ -99,7 +99,8 @@ final class ScriptedController {
             LineageEntry start) {
         commitRecords(List.of(new MetadataRecord.PutPartition(
                 partitionId,
-                new PartitionState(old.replicas(), List.of(), leader, epoch, old.version() + 1, isr, start, -1, -1))));
+                new PartitionState(
+                        old.replicas(), List.of(), leader, epoch, old.version() + 1, isr, start, -1, -1, 0))));
     }
 
     private void acceptProposal(PartitionProposal proposal) {

@@ -16,8 +16,16 @@ import org.pcollections.TreePSet;
  * so a record is applied in logarithmic time and an unchanged {@link Topic} keeps its identity.
  */
 public final class MetadataImage {
+    public static final long DEFAULT_REASSIGNMENT_THROTTLE = 50 << 20;
     public static final MetadataImage EMPTY = new MetadataImage(
-            0, null, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePSet.empty(), SecurityImage.EMPTY);
+            0,
+            null,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePSet.empty(),
+            SecurityImage.EMPTY,
+            DEFAULT_REASSIGNMENT_THROTTLE);
 
     private final long index;
     private final @Nullable UUID clusterId;
@@ -26,6 +34,7 @@ public final class MetadataImage {
     private final PSortedMap<String, UUID> topicIdsByName;
     private final PSortedSet<UUID> deletedTopicIds;
     private final SecurityImage security;
+    private final long reassignmentThrottle;
 
     private MetadataImage(
             long index,
@@ -34,7 +43,8 @@ public final class MetadataImage {
             PSortedMap<UUID, Topic> topics,
             PSortedMap<String, UUID> topicIdsByName,
             PSortedSet<UUID> deletedTopicIds,
-            SecurityImage security) {
+            SecurityImage security,
+            long reassignmentThrottle) {
         this.index = index;
         this.clusterId = clusterId;
         this.brokers = brokers;
@@ -42,6 +52,7 @@ public final class MetadataImage {
         this.topicIdsByName = topicIdsByName;
         this.deletedTopicIds = deletedTopicIds;
         this.security = security;
+        this.reassignmentThrottle = reassignmentThrottle;
     }
 
     public long getIndex() {
@@ -54,6 +65,11 @@ public final class MetadataImage {
 
     public SecurityImage getSecurity() {
         return security;
+    }
+
+    /** Returns the bytes per second that each broker may send to the replicas that reassignments add. */
+    public long getReassignmentThrottle() {
+        return reassignmentThrottle;
     }
 
     public Collection<BrokerState> getBrokers() {
@@ -104,9 +120,11 @@ public final class MetadataImage {
         PSortedMap<String, UUID> newTopicIds = topicIdsByName;
         PSortedSet<UUID> newDeletedIds = deletedTopicIds;
         SecurityImage newSecurity = security;
+        long newThrottle = reassignmentThrottle;
         for (MetadataRecord record : records) {
             switch (record) {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
+                case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
                 case MetadataRecord.PutBroker(BrokerState broker) ->
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
                 case MetadataRecord.PutUser user ->
@@ -135,7 +153,7 @@ public final class MetadataImage {
             }
         }
         return new MetadataImage(
-                newIndex, newClusterId, newBrokers, newTopics, newTopicIds, newDeletedIds, newSecurity);
+                newIndex, newClusterId, newBrokers, newTopics, newTopicIds, newDeletedIds, newSecurity, newThrottle);
     }
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
@@ -143,6 +161,9 @@ public final class MetadataImage {
         List<MetadataRecord> records = new ArrayList<>();
         if (clusterId != null) {
             records.add(new MetadataRecord.SetClusterId(clusterId));
+        }
+        if (reassignmentThrottle != DEFAULT_REASSIGNMENT_THROTTLE) {
+            records.add(new MetadataRecord.SetReassignmentThrottle(reassignmentThrottle));
         }
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         security.addRecords(records);

@@ -36,4 +36,8 @@ public sealed interface MetadataRecord {
 
     @WireTag(22)
     record RemoveAcl(Acl acl) implements MetadataRecord {}
+
+    /** Sets the bytes per second that each broker may send to the replicas that reassignments add. */
+    @WireTag(40)
+    record SetReassignmentThrottle(long bytesPerSecond) implements MetadataRecord {}
 }

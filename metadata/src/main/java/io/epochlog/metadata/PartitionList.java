@@ -40,7 +40,8 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
                 readMembers(reader),
                 reader.readBoolean() ? new LineageEntry(reader.readInt(), reader.readLong(), reader.readInt()) : null,
                 reader.readInt(),
-                reader.readInt());
+                reader.readInt(),
+                reader.readLong());
     }
 
     /** Replaces a partition, or appends one if {@code index} equals the size. */
@@ -64,7 +65,9 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
         if (start != null) {
             writer.writeLong(start.epoch()).writeLong(start.startOffset()).writeLong(start.parentEpoch());
         }
-        writer.writeLong(state.lastForcedEpoch()).writeLong(state.lastRecoveryEpoch());
+        writer.writeLong(state.lastForcedEpoch())
+                .writeLong(state.lastRecoveryEpoch())
+                .writeLong(state.minLogStartOffset());
         byte[] bytes = new byte[writer.getSize()];
         writer.toBuffer().get(bytes);
         return new PartitionList(encodedStates.withElement(index, bytes));

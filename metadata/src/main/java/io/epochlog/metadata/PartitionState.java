@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastStart the latest committed StartEpoch, or null; the leader has started if its epoch equals {@code epoch}
  * @param lastForcedEpoch the latest epoch that a forced election assigned, or -1 (R9)
  * @param lastRecoveryEpoch the latest epoch that a recovery election assigned, or -1 (R9)
+ * @param minLogStartOffset an operator deleted the records below this offset; every leader removes them before it serves
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -25,7 +26,16 @@ public record PartitionState(
         List<BrokerIncarnation> isr,
         @Nullable LineageEntry lastStart,
         int lastForcedEpoch,
-        int lastRecoveryEpoch) {
+        int lastRecoveryEpoch,
+        long minLogStartOffset) {
+    /** The least number of replicas of a partition. */
+    public static final int MIN_REPLICA_COUNT = 3;
+
+    /** Returns the assignment that the partition has, or is moving to. */
+    public List<Integer> getFinalReplicas() {
+        return targetReplicas.isEmpty() ? replicas : targetReplicas;
+    }
+
     public boolean isEpochStarted() {
         return lastStart != null && lastStart.epoch() == epoch;
     }

@@ -59,7 +59,8 @@ class PartitionListTest {
                 Stream.generate(this::createMember).limit(random.nextInt(5)).toList(),
                 random.nextBoolean() ? new LineageEntry(random.nextInt(), random.nextLong(), random.nextInt()) : null,
                 random.nextInt(),
-                random.nextInt());
+                random.nextInt(),
+                random.nextLong());
     }
 
     private BrokerIncarnation createMember() {

@@ -39,7 +39,9 @@ final class Leader implements Role, PartitionLeader {
     private TopicConfig config = TopicConfig.DEFAULTS;
     private int minInSyncCount;
     private boolean internal;
+    private List<Integer> throttledBrokerIds = List.of();
     private long logStartBarrier;
+    private long minLogStartOffset;
     private boolean started;
     private boolean epochCommitted;
     private boolean confirmed = true;
@@ -141,6 +143,15 @@ final class Leader implements Role, PartitionLeader {
         internal = topic.isInternal();
         minInSyncCount = config.getMinInSyncReplicas();
         leaderSet.setRetaining(this, config.getRetentionMs() >= 0 || config.getRetentionBytes() >= 0);
+        // A reassignment appends its replicas to the assignment, so the first three are never new.
+        throttledBrokerIds = state.targetReplicas().isEmpty()
+                ? List.of()
+                : state.replicas()
+                        .subList(
+                                PartitionState.MIN_REPLICA_COUNT,
+                                state.replicas().size());
+        minLogStartOffset = state.minLogStartOffset();
+        removeDeletedRecords();
         isr.applyState(state);
         if (!started && state.isEpochStarted()) {
             startEpoch(Objects.requireNonNull(state.lastStart()));
@@ -167,6 +178,11 @@ final class Leader implements Role, PartitionLeader {
     /** R4. */
     boolean hasEnoughReplicas() {
         return !started || isr.countHealthyMembers() >= minInSyncCount;
+    }
+
+    /** Returns whether the reassignment throttle applies to a follower that catches up. */
+    boolean isThrottled(int brokerId) {
+        return throttledBrokerIds.contains(brokerId) && hasEnoughReplicas();
     }
 
     boolean isUnderReplicated() {
@@ -257,6 +273,11 @@ final class Leader implements Role, PartitionLeader {
         leaderSet.handleEpochStart(this);
     }
 
+    /** Keeps the records that an operator deleted invisible, also while a new leader's high watermark is below them. */
+    private void removeDeletedRecords() {
+        advanceLogStart(Math.min(minLogStartOffset, log.getHighWatermark()));
+    }
+
     private void advanceHighWatermark() {
         long commitOffset = ended ? -1 : isr.computeCommitOffset();
         if (commitOffset < 0 || (epochCommitted && commitOffset <= log.getHighWatermark())) {
@@ -264,6 +285,9 @@ final class Leader implements Role, PartitionLeader {
         }
         epochCommitted = true;
         log.advanceHighWatermark(commitOffset);
+        if (minLogStartOffset > log.getLogStartOffset()) {
+            removeDeletedRecords();
+        }
         isr.announceBounds();
         appends.acknowledgeCommitted();
         notifyListeners(LeaderListener::handleCommit);

@@ -31,6 +31,7 @@ final class LeaderSet {
     private final Set<AppendQueue> backloggedQueues = new LinkedHashSet<>();
     private final MetadataRefresher refresher;
     private final PacedTask sendTask;
+    private final ReassignmentThrottle throttle;
     private long lastContactMs;
     private int peakWaitingLookupCount;
 
@@ -38,11 +39,20 @@ final class LeaderSet {
         this.context = context;
         refresher = new MetadataRefresher(context.controller());
         sendTask = new PacedTask(context.getLoop(), context.settings().sendIntervalNanos(), this::sendResponses);
+        throttle = new ReassignmentThrottle(
+                context.getLoop(),
+                () -> context.controller().getImage().getReassignmentThrottle(),
+                context.metrics().throttledBytes,
+                sendTask::requestRun);
         lastContactMs = context.clock().getActiveMs();
     }
 
     ReplicationContext getContext() {
         return context;
+    }
+
+    ReassignmentThrottle getThrottle() {
+        return throttle;
     }
 
     MetadataRefresher getRefresher() {

@@ -18,6 +18,7 @@ final class ReplicationMetrics {
     final Metrics.Counter duplicateBatches;
     final Metrics.Counter appendedRecords;
     final Metrics.Counter catchUpBytes;
+    final Metrics.Counter throttledBytes;
 
     ReplicationMetrics(Metrics metrics) {
         epochStarts = metrics.createCounter("epoch_starts_total", "Leader epochs that this broker started.");
@@ -39,5 +40,7 @@ final class ReplicationMetrics {
         appendedRecords = metrics.createCounter("leader_appended_records_total", "Records appended as leader.");
         catchUpBytes =
                 metrics.createCounter("catch_up_sent_bytes_total", "Record bytes sent to replicas that catch up.");
+        throttledBytes = metrics.createCounter(
+                "reassignment_sent_bytes_total", "Record bytes sent under the reassignment throttle.");
     }
 }

@@ -4,44 +4,59 @@ import io.epochlog.replication.protocol.LeaderMessage.PartitionData;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 
 /**
  * Chooses what one session sends next. Caught-up replicas and those that catch up have separate queues and separate
- * byte limits, so that a rebuild cannot delay a commit. A change of only the high watermark waits for the next tick.
+ * byte limits, so that a rebuild cannot delay a commit. Replicas that a reassignment adds have a third queue,
+ * which shares the catch-up limit and also obeys the {@link ReassignmentThrottle}.
+ * A change of only the high watermark waits for the next tick.
  */
 final class SendScheduler {
     private final LeaderSet leaderSet;
     private final int maxReadBytes;
-    private final Lane liveLane = new Lane();
-    private final Lane catchUpLane = new Lane();
+    private final ReassignmentThrottle throttle;
+    private final Credit liveCredit = new Credit();
+    private final Credit catchUpCredit = new Credit();
+    private final Lane liveLane = new Lane(liveCredit);
+    private final Lane catchUpLane = new Lane(catchUpCredit);
+    private final Lane throttledLane = new Lane(catchUpCredit);
     private List<Subscription> boundsQueue = new ArrayList<>();
     private List<Subscription> retryQueue = new ArrayList<>();
     private List<PartitionData> unsentData = new ArrayList<>();
 
     SendScheduler(LeaderSet leaderSet) {
         this.leaderSet = leaderSet;
+        throttle = leaderSet.getThrottle();
         maxReadBytes = leaderSet.getContext().settings().maxReadBytes();
     }
 
     long getLiveBytes() {
-        return liveLane.sentBytes;
+        return liveCredit.sentBytes;
     }
 
     long getCatchUpBytes() {
-        return catchUpLane.sentBytes;
+        return catchUpCredit.sentBytes;
     }
 
     void setLimits(long liveLimitBytes, long catchUpLimitBytes) {
-        liveLane.limitBytes = liveLimitBytes;
-        catchUpLane.limitBytes = catchUpLimitBytes;
-        if (liveLane.isReady() || catchUpLane.isReady()) {
+        liveCredit.limitBytes = liveLimitBytes;
+        catchUpCredit.limitBytes = catchUpLimitBytes;
+        if (liveLane.isReady() || catchUpLane.isReady() || throttledLane.isReady()) {
             leaderSet.requestSend();
         }
     }
 
-    void enqueueRecords(Subscription subscription, boolean live) {
-        (live ? liveLane : catchUpLane).queue.add(subscription);
+    void enqueueRecords(Subscription subscription) {
+        if (subscription.isLive()) {
+            liveLane.queue.add(subscription);
+        } else if (subscription.isThrottled()) {
+            // Partitions move one after another, so that a cancellation or a failure discards little.
+            throttledLane.queue.addFirst(subscription);
+        } else {
+            catchUpLane.queue.add(subscription);
+        }
         leaderSet.requestSend();
     }
 
@@ -61,12 +76,27 @@ final class SendScheduler {
         retryQueue = new ArrayList<>();
         boundsDue.forEach(subscription -> subscription.sendBounds(unsentData::add));
         retriesDue.forEach(Subscription::endTurn);
+        releaseUnthrottled();
+    }
+
+    /** A waiting replica may have become necessary to accept writes. */
+    private void releaseUnthrottled() {
+        for (Iterator<Subscription> iterator = throttledLane.queue.iterator(); iterator.hasNext(); ) {
+            Subscription subscription = iterator.next();
+            if (!subscription.isThrottled()) {
+                iterator.remove();
+                enqueueRecords(subscription);
+            }
+        }
     }
 
     /** Gives turns to the queued subscriptions while their lane has credit, and returns what is ready to send. */
     List<PartitionData> collectData() {
         serveLane(liveLane);
         serveLane(catchUpLane);
+        while (throttledLane.isReady() && throttle.requestTurn()) {
+            throttledLane.queue.removeFirst().takeTurn(throttledLane, throttle.limitTurnBytes(maxReadBytes));
+        }
         if (unsentData.isEmpty()) {
             return List.of();
         }
@@ -81,33 +111,45 @@ final class SendScheduler {
         }
     }
 
-    /** A queue of subscriptions and the byte limit that the follower has granted it. One batch may exceed the limit. */
-    final class Lane {
-        private final Deque<Subscription> queue = new ArrayDeque<>();
+    /** A byte limit that the follower has granted. One batch may exceed it. */
+    private static final class Credit {
         private long sentBytes;
         private long reservedBytes;
         private long limitBytes;
+    }
+
+    /** A queue of subscriptions, and the credit that they use. */
+    final class Lane {
+        private final Deque<Subscription> queue = new ArrayDeque<>();
+        private final Credit credit;
+
+        private Lane(Credit credit) {
+            this.credit = credit;
+        }
 
         void sendData(PartitionData data) {
             unsentData.add(data);
-            sentBytes += data.batches().remaining();
-            if (this == catchUpLane) {
+            credit.sentBytes += data.batches().remaining();
+            if (this == throttledLane) {
+                throttle.recordSent(data.batches().remaining());
+            }
+            if (this != liveLane) {
                 leaderSet.getContext().metrics().catchUpBytes.add(data.batches().remaining());
             }
         }
 
         /** Holds credit for a disk read. */
         void beginRead() {
-            reservedBytes += maxReadBytes;
+            credit.reservedBytes += maxReadBytes;
         }
 
         void endRead() {
-            reservedBytes -= maxReadBytes;
+            credit.reservedBytes -= maxReadBytes;
             leaderSet.requestSend();
         }
 
         private boolean isReady() {
-            return !queue.isEmpty() && sentBytes + reservedBytes < limitBytes;
+            return !queue.isEmpty() && credit.sentBytes + credit.reservedBytes < credit.limitBytes;
         }
     }
 }

@@ -87,9 +87,21 @@ final class Subscription {
     void requestRecords() {
         if (!turnPending) {
             turnPending = true;
-            boolean live = progress.isRequired() || (reachedLogEnd && progress.healthy) || !leader.hasEnoughReplicas();
-            session.getScheduler().enqueueRecords(this, live);
+            session.getScheduler().enqueueRecords(this);
         }
+    }
+
+    /** Returns whether commits wait for this follower, or are about to. */
+    boolean isLive() {
+        return progress.isRequired() || (reachedLogEnd && progress.healthy) || !leader.hasEnoughReplicas();
+    }
+
+    /** Returns whether a reassignment is still copying the log to this follower. */
+    boolean isThrottled() {
+        return !closed
+                && !reachedLogEnd
+                && !progress.isRequired()
+                && leader.isThrottled(session.getFollower().brokerId());
     }
 
     void requestBounds() {

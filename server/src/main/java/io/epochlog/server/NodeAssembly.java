@@ -37,11 +37,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Builds a node from its configuration, on the main thread: first the resources that can be in use, then its role. */
 final class NodeAssembly {
+    /** Bounds a stop also if the state thread is stuck. */
+    private static final long STOP_TIMEOUT_MS = 10_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAssembly.class);
     private static final int RECOVERY_LOG_INTERVAL_SECONDS = 5;
 
@@ -52,6 +56,7 @@ final class NodeAssembly {
     private final IoLoop stateLoop;
     private final NodeRuntime runtime;
     private final MonitoringServer monitoring;
+    private volatile @Nullable BrokerNode startedBroker;
 
     /** Binds the peer port before anything registers: a refused connection would make the controller fail the broker. */
     NodeAssembly(NodeConfig config, Consumer<Throwable> failureHandler) {
@@ -93,6 +98,19 @@ final class NodeAssembly {
         StallMonitor.monitorLoop(stateLoop, metrics);
     }
 
+    /** Blocks until a broker has handed over its partitions. Any thread may call this. */
+    void prepareStop() {
+        BrokerNode broker = startedBroker;
+        if (broker != null) {
+            CompletableFuture<Boolean> ready = new CompletableFuture<>();
+            stateLoop.execute(() -> broker.prepareStop(() -> ready.complete(true)));
+            if (!ready.completeOnTimeout(false, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join()) {
+                LOGGER.warn("Stopping without a handover after timeoutMs={}", STOP_TIMEOUT_MS);
+            }
+        }
+    }
+
     private BooleanSupplier startController() {
         ControllerSettings settings = config.applySettings(ControllerSettings.DEFAULTS);
         RaftSettings raftSettings = config.applySettings(RaftSettings.DEFAULTS);
@@ -115,6 +133,7 @@ final class NodeAssembly {
                         .withSecurity(security.settings()));
         checkKafkaPortIsFree();
         BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
+        startedBroker = broker;
 
         List<IoLoop> networkLoops = new ArrayList<>();
         int threadCount = config.computeNetworkThreadCount(Runtime.getRuntime().availableProcessors());

@@ -29,8 +29,8 @@ public final class ServerMain {
             Logging.configureLogging();
             NodeConfig config = NodeConfig.readFile(configFile);
             Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));
-            Runtime.getRuntime().addShutdownHook(new Thread(Logging::stopLogging, "shutdown"));
             NodeAssembly node = new NodeAssembly(config, ServerMain::haltProcess);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
             node.startNode();
             try {
                 Thread.currentThread().join();
@@ -41,6 +41,11 @@ public final class ServerMain {
         } catch (RuntimeException | Error failure) {
             haltProcess(failure);
         }
+    }
+
+    private static void stopNode(NodeAssembly node) {
+        node.prepareStop();
+        Logging.stopLogging();
     }
 
     /** Does not return, so the failed thread does no further work. Later failures wait for the first. */

@@ -28,6 +28,8 @@ public final class Campaign {
             "controller_disk_losses_total",
             "controller_rejected_proposals_total",
             "controller_reassignments_total",
+            "reassignment_sent_bytes_total",
+            "controller_broker_stops_total",
             "raft_snapshot_installs_total",
             "storage_damage_detections_total",
             "storage_quarantines_total",

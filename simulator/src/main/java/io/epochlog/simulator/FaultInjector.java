@@ -6,6 +6,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.SimulatedNode;
@@ -27,6 +28,7 @@ final class FaultInjector {
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final Topic topic;
+    private final OperatorActions operator;
     private final List<FaultKind> kinds;
     private final int meanGapMs;
     private final Map<Integer, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
@@ -36,7 +38,8 @@ final class FaultInjector {
     private boolean latentDamage;
     private boolean active = true;
 
-    FaultInjector(SimulatedCluster cluster, Topic topic, List<FaultKind> kinds) {
+    FaultInjector(SimulatedCluster cluster, Topic topic, List<FaultKind> kinds, ReplicaChecker checker) {
+        operator = new OperatorActions(cluster, topic, checker);
         this.cluster = cluster;
         this.topic = topic;
         this.kinds = kinds;
@@ -68,6 +71,7 @@ final class FaultInjector {
     /** Stops injecting, and repairs everything. */
     void repairAll() {
         active = false;
+        operator.restoreThrottle();
         network.unblockAllLinks();
         resetDelay();
         for (int nodeId : cluster.listNodeIds()) {
@@ -136,6 +140,11 @@ final class FaultInjector {
                 cluster.flipBit(nodeId);
             }
             case REASSIGNMENT -> reassignPartition();
+            case GRACEFUL_STOP -> operator.stopBroker(pickElement(cluster.getBrokerIds()), () -> active);
+            case DRAIN -> operator.changeDraining();
+            case THROTTLE_CHANGE -> operator.changeThrottle();
+            case RECORD_DELETION -> operator.deleteRecords(pickPartitionId());
+            case TOPIC_CHANGE -> operator.changeTopics();
             case FORCED_ELECTION -> forceElection(pickPartitionId());
         }
     }

@@ -26,6 +26,13 @@ enum FaultKind {
     ROLLED_BACK_DISK,
     BIT_FLIP,
     REASSIGNMENT,
+    /** SIGTERM: the broker hands over, and then its process ends. */
+    GRACEFUL_STOP,
+    DRAIN,
+    THROTTLE_CHANGE,
+    RECORD_DELETION,
+    /** Adds partitions, or deletes and recreates a second topic. */
+    TOPIC_CHANGE,
     /** Stops both members of an ISR and forces the election of the replica that is behind. This loses data. */
     FORCED_ELECTION
 }

@@ -67,7 +67,7 @@ public final class SeedRun {
         startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
         simulation.runForMs(300);
 
-        FaultInjector faults = new FaultInjector(cluster, topic, kinds);
+        FaultInjector faults = new FaultInjector(cluster, topic, kinds, checker);
         actors.forEach(actor -> actor.setFaultsActive(true));
         simulation.runForMs(faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
         cluster.getTimeline().recordEvent(null, "faults end");

@@ -78,7 +78,8 @@ final class InMemoryCluster implements OperatorTransport {
                                 members.subList(0, 2),
                                 null,
                                 -1,
-                                -1))));
+                                -1,
+                                0))));
             case OperatorRequest.DescribeReplicas _ ->
                 new OperatorResponse.Replicas(List.of(new ReplicaState(
                         new PartitionId(TOPIC_ID, 0),

@@ -12,6 +12,7 @@ import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,10 @@ public final class ControllerState {
     /** Returns an empty list unless a reassignment is in progress. */
     public List<Integer> getOriginalReplicas(PartitionId partitionId) {
         return originalReplicas.getOrDefault(partitionId, List.of());
+    }
+
+    public Map<PartitionId, List<Integer>> getOriginalAssignments() {
+        return originalReplicas;
     }
 
     public long getNextProducerId() {

@@ -39,4 +39,12 @@ public sealed interface OperatorRequest {
     /** R9; a {@code brokerId} of -1 selects the live replica with the highest position. Answered with {@code Success}. */
     @WireTag(6)
     record ForceElection(PartitionId partitionId, int brokerId) implements OperatorRequest {}
+
+    /** Answered with {@code Success}. Ending the draining also ends a decommissioning. */
+    @WireTag(20)
+    record SetDraining(int brokerId, boolean draining) implements OperatorRequest {}
+
+    /** Answered with {@code Success} once the reassignments have started. */
+    @WireTag(21)
+    record Decommission(int brokerId) implements OperatorRequest {}
 }

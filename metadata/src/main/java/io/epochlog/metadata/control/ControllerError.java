@@ -17,5 +17,7 @@ public enum ControllerError {
     INVALID_REQUEST,
     ELECTION_NOT_NEEDED,
     NO_ELIGIBLE_LEADER,
-    NO_REASSIGNMENT_IN_PROGRESS
+    NO_REASSIGNMENT_IN_PROGRESS,
+    /** The request names a leader epoch that has ended. */
+    STALE_EPOCH
 }

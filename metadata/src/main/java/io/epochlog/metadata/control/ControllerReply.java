@@ -51,4 +51,8 @@ public sealed interface ControllerReply {
             Map<Integer, LogPosition> positions,
             List<Integer> credibleBrokerIds,
             List<Integer> missingBrokerIds) {}
+
+    /** The replicas that each partition had before its reassignment in progress. */
+    @WireTag(40)
+    record OriginalAssignments(Map<PartitionId, List<Integer>> replicasByPartition) implements ControllerReply {}
 }

@@ -101,4 +101,20 @@ public sealed interface ControllerRequest {
     /** Answered with {@code ControllerStatus}. */
     @WireTag(15)
     record DescribeControllers() implements ControllerRequest {}
+
+    /** The incarnation is about to stop, and counts as failed from now on, although it still sends heartbeats. */
+    @WireTag(40)
+    record StopBroker(BrokerIncarnation broker) implements ControllerRequest {}
+
+    /** Sets {@code MetadataImage.getReassignmentThrottle}. */
+    @WireTag(41)
+    record SetReassignmentThrottle(long bytesPerSecond) implements ControllerRequest {}
+
+    /** Answered with {@code OriginalAssignments}. */
+    @WireTag(42)
+    record ListReassignments() implements ControllerRequest {}
+
+    /** Raises {@code minLogStartOffset} to {@code offset}, which the leader of {@code epoch} has committed. */
+    @WireTag(43)
+    record DeleteRecords(PartitionId partitionId, int epoch, long offset) implements ControllerRequest {}
 }

@@ -35,6 +35,8 @@ public final class CommittedLog {
     private long endOffset;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
+    private long deletedOffset;
+    private int deletionEpoch;
 
     public CommittedLog(PartitionId partitionId, boolean hasRecordIds) {
         this.partitionId = partitionId;
@@ -61,6 +63,26 @@ public final class CommittedLog {
 
     public void recordLogStart(long offset) {
         highestLogStartOffset = Math.max(highestLogStartOffset, offset);
+    }
+
+    /** Notes an acknowledged deletion of the records below {@code offset}. */
+    public void recordDeletion(long offset) {
+        if (offset > deletedOffset) {
+            deletedOffset = offset;
+            deletionEpoch = committedHistory.getLastEpoch();
+        }
+    }
+
+    /** Checks that the leader of an epoch after a deletion exposes no deleted record. */
+    public void checkDeletion(int brokerId, PartitionLog log) {
+        if (forcedEpoch < 0
+                && log.getEndPosition().epoch() > deletionEpoch
+                && log.getLogStartOffset() < Math.min(deletedOffset, log.getHighWatermark())) {
+            throw createViolation(
+                    "deletion",
+                    "leader=" + brokerId + " has logStartOffset=" + log.getLogStartOffset() + ", below deletedOffset="
+                            + deletedOffset);
+        }
     }
 
     public void recordCommit(EpochHistory leaderHistory, long highWatermark) {

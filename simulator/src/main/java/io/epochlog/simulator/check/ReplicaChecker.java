@@ -227,6 +227,7 @@ public final class ReplicaChecker {
                 return;
             }
             committed.checkLeader(broker.getBrokerId(), log);
+            committed.checkDeletion(broker.getBrokerId(), log);
             long highWatermark = log.getHighWatermark();
             if (leader.isEpochCommitted()) {
                 Map<Integer, Long> offsets = partition.durableOffsets.getOrDefault(leader.getEpoch(), Map.of());

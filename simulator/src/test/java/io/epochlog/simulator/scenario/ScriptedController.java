@@ -86,7 +86,7 @@ final class ScriptedController {
             int version = previous == null ? 0 : previous.version() + 1;
             records.add(new MetadataRecord.PutPartition(
                     partitionId,
-                    new PartitionState(REPLICAS, List.of(), isr.getFirst(), epoch, version, isr, null, -1, -1)));
+                    new PartitionState(REPLICAS, List.of(), isr.getFirst(), epoch, version, isr, null, -1, -1, 0)));
         }
         commitRecords(records);
     }
@@ -148,7 +148,8 @@ final class ScriptedController {
                         isr,
                         lastStart,
                         -1,
-                        -1))));
+                        -1,
+                        0))));
     }
 
     private void commitRecords(List<MetadataRecord> records) {

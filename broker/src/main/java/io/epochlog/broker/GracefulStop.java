@@ -1,0 +1,74 @@
+package io.epochlog.broker;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.storage.LogStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Prepares a broker's stop. The controller treats the broker as failed while it still runs, so clients get the new
+ * leaders in its refusals, and commits do not wait for it while it is removed from ISRs. No safety rule depends on this:
+ * the process may end at any time. Confined to the state thread.
+ */
+final class GracefulStop {
+    private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
+    private static final long STEP_TIMEOUT_MS = 2_000;
+    private static final long POLL_INTERVAL_MS = 50;
+
+    /** How long clients can still learn the new leaders from this broker after it has left the ISRs. */
+    private static final long REDIRECT_MS = 500;
+
+    private final EventLoop loop;
+    private final ControllerChannel controller;
+    private final LogStore store;
+    private final Runnable onReady;
+
+    GracefulStop(EventLoop loop, ControllerChannel controller, LogStore store, Runnable onReady) {
+        this.loop = loop;
+        this.controller = controller;
+        this.store = store;
+        this.onReady = onReady;
+    }
+
+    void start() {
+        BrokerIncarnation identity = controller.getIdentity();
+        if (identity == null) {
+            onReady.run();
+            return;
+        }
+        controller.sendRequest(new ControllerRequest.StopBroker(identity), STEP_TIMEOUT_MS, reply -> {
+            if (reply instanceof ControllerReply.Failure failure) {
+                LOG.warn("Stopping without a handover: {}", failure.message());
+                onReady.run();
+            } else {
+                awaitIsrRemoval(identity, loop.getMonotonicMs() + STEP_TIMEOUT_MS);
+            }
+        });
+    }
+
+    private void awaitIsrRemoval(BrokerIncarnation identity, long deadlineMs) {
+        MetadataImage image = controller.getImage();
+        long pendingCount = store.listPartitions().stream()
+                .map(image::findPartition)
+                .filter(state -> state != null && isRemovalPending(image, state, identity))
+                .count();
+        if (pendingCount > 0 && loop.getMonotonicMs() < deadlineMs) {
+            loop.scheduleMs(POLL_INTERVAL_MS, () -> awaitIsrRemoval(identity, deadlineMs));
+        } else {
+            LOG.info("Broker {} has handed over and stops, with pendingIsrCount={}", identity, pendingCount);
+            loop.scheduleMs(REDIRECT_MS, onReady);
+        }
+    }
+
+    /** R4: a member leaves the ISR only if two live ones remain, which is not so when the whole cluster stops. */
+    private static boolean isRemovalPending(MetadataImage image, PartitionState state, BrokerIncarnation identity) {
+        return state.isr().contains(identity)
+                && state.isr().stream().filter(image::isLive).count() >= 2;
+    }
+}

@@ -1,0 +1,221 @@
+package io.epochlog.controller;
+
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.PartitionId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Plans the reassignments that even out replica counts and then preferred leaders. It is a pure function, which the
+ * command line runs, so a large plan never occupies a controller. Equal inputs give equal plans.
+ *
+ * <p>Replicas move only to brokers below the mean, from the fullest brokers first, and each at most once. No move
+ * reduces a partition's distinct racks or hosts. Brokers that are down or draining are left as they are.
+ */
+public final class RebalancePlanner {
+    /** Counts this close to the mean, as a fraction of it, are not worth a move. */
+    private static final double TOLERANCE = 0.05;
+
+    /** Placement can bring every broker to the peer limit, and a new broker needs some of them as peers. */
+    private static final int PEER_ALLOWANCE = 2;
+
+    private static final int LEVEL_COUNT = 64;
+
+    private final int peerLimit;
+    private final Map<Integer, Node> nodesById = new TreeMap<>();
+    private final List<Node> activeNodes;
+    private final List<Assignment> assignments = new ArrayList<>();
+
+    private RebalancePlanner(
+            Collection<BrokerState> brokers, Map<PartitionId, List<Integer>> replicasByPartition, int peerLimit) {
+        this.peerLimit = peerLimit;
+        brokers.forEach(broker -> nodesById.put(broker.identity().brokerId(), new Node(broker)));
+        activeNodes = nodesById.values().stream().filter(node -> node.active).toList();
+        new TreeMap<>(replicasByPartition).forEach((partitionId, brokerIds) -> {
+            List<Node> replicas = brokerIds.stream()
+                    .map(brokerId -> Objects.requireNonNull(nodesById.get(brokerId)))
+                    .toList();
+            assignments.add(new Assignment(partitionId, replicas, new ArrayList<>(replicas)));
+            countReplicas(replicas, 1);
+        });
+        nodesById.values().forEach(node -> node.initialPeerCount = node.sharedCounts.size());
+        // Without the shuffle, the moves would all come from the first topics.
+        Collections.shuffle(assignments, new SplittableRandom(0));
+    }
+
+    /** Returns the new replicas of the partitions that are to change. */
+    public static Map<PartitionId, List<Integer>> planReassignments(
+            Collection<BrokerState> brokers, Map<PartitionId, List<Integer>> replicasByPartition, int peerLimit) {
+        RebalancePlanner planner = new RebalancePlanner(brokers, replicasByPartition, peerLimit);
+        planner.balanceReplicas();
+        planner.balanceLeaders();
+        Map<PartitionId, List<Integer>> changes = new TreeMap<>();
+        for (Assignment assignment : planner.assignments) {
+            if (!assignment.replicas().equals(assignment.original())) {
+                changes.put(
+                        assignment.partitionId(),
+                        assignment.replicas().stream()
+                                .map(node -> node.brokerId)
+                                .toList());
+            }
+        }
+        return changes;
+    }
+
+    /** Lowers a level step by step, and moves replicas off the brokers above it. Moves without new peers come first. */
+    private void balanceReplicas() {
+        IntSummaryStatistics counts =
+                activeNodes.stream().mapToInt(node -> node.replicaCount).summaryStatistics();
+        double mean = counts.getAverage();
+        double tolerance = Math.max(1, mean * TOLERANCE);
+        boolean hasOverload = counts.getMax() > mean + tolerance;
+        List<Node> receivers = new ArrayList<>(activeNodes);
+        receivers.removeIf(node -> node.replicaCount >= (hasOverload ? mean : mean - tolerance));
+        int step = Math.max(1, counts.getMax() / LEVEL_COUNT / 2);
+        for (int level = counts.getMax() - 1; level > 0 && !receivers.isEmpty(); level -= step) {
+            // Receivers go beyond the mean, rounded down, only for brokers that are above it, rounded up.
+            double receiverLimit = level >= Math.ceil(mean) ? Math.ceil(mean) : Math.floor(mean);
+            receivers.removeIf(node -> node.replicaCount >= receiverLimit);
+            for (int maxNewPeers : List.of(0, 1, Integer.MAX_VALUE)) {
+                for (Assignment assignment : assignments) {
+                    moveReplica(assignment, level, receivers, receiverLimit, maxNewPeers);
+                }
+            }
+        }
+    }
+
+    private void moveReplica(
+            Assignment assignment, int level, List<Node> receivers, double receiverLimit, int maxNewPeers) {
+        List<Node> replicas = assignment.replicas();
+        for (int index = 0; index < replicas.size(); index++) {
+            Node source = replicas.get(index);
+            if (!source.active
+                    || source.replicaCount <= level
+                    || !assignment.original().contains(source)) {
+                continue;
+            }
+            Node best = null;
+            for (Node receiver : receivers) {
+                if (receiver.replicaCount < Math.min(receiverLimit, source.replicaCount - 1)
+                        && (best == null || receiver.replicaCount < best.replicaCount)
+                        && !replicas.contains(receiver)
+                        && keepsPeerLimit(replicas, source, receiver, maxNewPeers)
+                        && keepsSeparation(replicas, source, receiver, node -> node.rack)
+                        && keepsSeparation(replicas, source, receiver, node -> node.host)) {
+                    best = receiver;
+                }
+            }
+            if (best != null) {
+                countReplicas(replicas, -1);
+                replicas.set(index, best);
+                countReplicas(replicas, 1);
+            }
+        }
+    }
+
+    private boolean keepsPeerLimit(List<Node> replicas, Node source, Node receiver, int maxNewPeers) {
+        int newPeerCount = 0;
+        for (Node other : replicas) {
+            if (!other.equals(source) && !receiver.sharedCounts.containsKey(other.brokerId)) {
+                newPeerCount++;
+                if (other.sharedCounts.size() >= getPeerLimit(other)) {
+                    return false;
+                }
+            }
+        }
+        return newPeerCount == 0
+                || (newPeerCount <= maxNewPeers
+                        && receiver.sharedCounts.size() + newPeerCount <= getPeerLimit(receiver));
+    }
+
+    private int getPeerLimit(Node node) {
+        return Math.clamp(node.initialPeerCount + PEER_ALLOWANCE, peerLimit, peerLimit + PEER_ALLOWANCE);
+    }
+
+    private static boolean keepsSeparation(
+            List<Node> replicas, Node source, Node receiver, Function<Node, String> domain) {
+        boolean sourceShares = false;
+        boolean receiverShares = false;
+        for (Node other : replicas) {
+            if (!other.equals(source)) {
+                sourceShares |= domain.apply(other).equals(domain.apply(source));
+                receiverShares |= domain.apply(other).equals(domain.apply(receiver));
+            }
+        }
+        return sourceShares || !receiverShares;
+    }
+
+    /** Reorders replicas, which copies no data. Each swap lowers the sum of squared counts, so the loop ends. */
+    private void balanceLeaders() {
+        double mean = activeNodes.stream()
+                .mapToInt(node -> node.preferredCount)
+                .average()
+                .orElse(0);
+        double tolerance = Math.max(1, mean * TOLERANCE);
+        boolean changed = true;
+        while (changed) {
+            changed = false;
+            for (Assignment assignment : assignments) {
+                List<Node> replicas = assignment.replicas();
+                for (int index = 1; index < replicas.size(); index++) {
+                    Node leader = replicas.getFirst();
+                    Node follower = replicas.get(index);
+                    if (leader.active
+                            && follower.active
+                            && leader.preferredCount > follower.preferredCount + 1
+                            && (leader.preferredCount > mean + tolerance
+                                    || follower.preferredCount < mean - tolerance)) {
+                        leader.preferredCount--;
+                        follower.preferredCount++;
+                        Collections.swap(replicas, 0, index);
+                        changed = true;
+                    }
+                }
+            }
+        }
+    }
+
+    private static void countReplicas(List<Node> replicas, int delta) {
+        replicas.getFirst().preferredCount += delta;
+        for (Node node : replicas) {
+            node.replicaCount += delta;
+            for (Node other : replicas) {
+                if (!other.equals(node) && node.sharedCounts.merge(other.brokerId, delta, Integer::sum) == 0) {
+                    node.sharedCounts.remove(other.brokerId);
+                }
+            }
+        }
+    }
+
+    private record Assignment(PartitionId partitionId, List<Node> original, List<Node> replicas) {}
+
+    private static final class Node {
+        private final int brokerId;
+        private final String rack;
+        private final String host;
+        private final boolean active;
+
+        /** The number of partitions in common with each peer. */
+        private final Map<Integer, Integer> sharedCounts = new HashMap<>();
+
+        private int replicaCount;
+        private int preferredCount;
+        private int initialPeerCount;
+
+        Node(BrokerState broker) {
+            brokerId = broker.identity().brokerId();
+            rack = broker.profile().rack();
+            host = broker.profile().machine();
+            active = broker.live() && !broker.draining();
+        }
+    }
+}
