@@ -7,14 +7,14 @@ import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 
 /** A command that runs with one admin client and prints one result. */
-abstract class AdminCommand implements Callable<Integer> {
+public abstract class AdminCommand implements Callable<Integer> {
     @Mixin
-    ConnectionOptions connection;
+    protected ConnectionOptions connection;
 
     @Mixin
-    OutputOptions output;
+    protected OutputOptions output;
 
-    abstract void runCommand(Admin admin) throws ExecutionException, InterruptedException;
+    protected abstract void runCommand(Admin admin) throws ExecutionException, InterruptedException;
 
     @Override
     public final Integer call() throws ExecutionException, InterruptedException {

@@ -1,8 +1,11 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.ClusterRebalanceCommand;
 import io.epochlog.cli.operator.ClusterVerifyCommand;
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.NodeSpec;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,12 +15,15 @@ import picocli.CommandLine.Spec;
 /** Groups the commands that act on a whole cluster. */
 @Command(
         name = "cluster",
-        description = "Start, stop and check a cluster.",
+        description = "Start, stop, check and rebalance a cluster.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             ClusterStartCommand.class,
             ClusterCommand.StartNodeCommand.class,
+            ClusterCommand.StopNodeCommand.class,
+            ClusterCommand.AddBrokerCommand.class,
             ClusterCommand.StopCommand.class,
+            ClusterRebalanceCommand.class,
             ClusterHealthCommand.class,
             ClusterTopCommand.class,
             ClusterVerifyCommand.class,
@@ -55,6 +61,55 @@ final class ClusterCommand {
                     .printf(
                             "Started %s with pid %d.%n",
                             cluster.getNode(nodeId), cluster.getPid(nodeId).orElse(-1));
+        }
+    }
+
+    @Command(name = "stop-node", description = "Stop one node of a local cluster with SIGTERM. Its data is kept.")
+    static final class StopNodeCommand implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Mixin
+        DirectoryOption directory;
+
+        @Option(
+                names = "--node-id",
+                paramLabel = "ID",
+                required = true,
+                description = "ID of the node in cluster.json.")
+        int nodeId;
+
+        @Override
+        public void run() {
+            LocalCluster cluster = LocalCluster.open(directory.path);
+            cluster.stopNode(nodeId);
+            command.commandLine().getOut().printf("Stopped %s.%n", cluster.getNode(nodeId));
+        }
+    }
+
+    @Command(name = "add-broker", description = "Add a broker to a running local cluster, in the background.")
+    static final class AddBrokerCommand implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Mixin
+        DirectoryOption directory;
+
+        @Option(
+                names = "--cpus",
+                paramLabel = "CPUS",
+                description = "CPU list of the broker, if the cluster was started with --broker-cpus.")
+        @Nullable
+        String cpuList;
+
+        @Override
+        public void run() {
+            NodeSpec broker = LocalCluster.open(directory.path).addBroker(cpuList);
+            command.commandLine()
+                    .getOut()
+                    .printf(
+                            "Started %s at %s. 'epochlog cluster rebalance' moves replicas to it.%n",
+                            broker, broker.getKafkaAddress());
         }
     }
 

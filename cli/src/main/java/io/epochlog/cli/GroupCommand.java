@@ -117,7 +117,7 @@ final class GroupCommand {
     @Command(name = "list", description = "List the consumer groups.")
     static final class ListCommand extends AdminCommand {
         @Override
-        void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             List<GroupSummary> groups = admin.listGroups().all().get().stream()
                     .sorted(Comparator.comparing(GroupListing::groupId))
                     .map(group -> new GroupSummary(
@@ -137,7 +137,7 @@ final class GroupCommand {
         String groupId;
 
         @Override
-        void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             ConsumerGroupDescription group =
                     findGroup(admin, groupId).orElseThrow(() -> createUnknownGroupFailure(groupId));
             List<Member> members = new ArrayList<>();
@@ -209,7 +209,7 @@ final class GroupCommand {
         String groupId;
 
         @Override
-        void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             try {
                 admin.deleteConsumerGroups(List.of(groupId)).all().get();
             } catch (ExecutionException e) {

@@ -85,7 +85,7 @@ final class GroupResetOffsetsCommand extends AdminCommand {
     boolean isExecuted;
 
     @Override
-    void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+    protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
         if (GroupCommand.findGroup(admin, groupId)
                 .filter(group -> !group.members().isEmpty())
                 .isPresent()) {

@@ -27,12 +27,13 @@ import picocli.CommandLine.Parameters;
 /** Topic administration through the stock admin client. */
 @Command(
         name = "topic",
-        description = "Create, list, describe and delete topics.",
+        description = "Create, list, describe, alter and delete topics.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             TopicCommand.CreateCommand.class,
             TopicCommand.ListCommand.class,
             TopicCommand.DescribeCommand.class,
+            TopicAlterCommand.class,
             TopicCommand.DeleteCommand.class
         })
 final class TopicCommand {
@@ -94,7 +95,7 @@ final class TopicCommand {
         boolean ignoresExistingTopic;
 
         @Override
-        void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             // The protocol reads -1 as "use the default".
             if (partitionCount < 1 || replicationFactor < 1) {
                 throw new CommandException("partitions=%d and replication-factor=%d must be positive"
@@ -124,7 +125,7 @@ final class TopicCommand {
         boolean includesInternalTopics;
 
         @Override
-        void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             List<TopicSummary> topics =
                     Topics.describeAllTopics(admin, new ListTopicsOptions().listInternal(includesInternalTopics))
                             .stream()
@@ -144,7 +145,7 @@ final class TopicCommand {
         String name;
 
         @Override
-        void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             TopicDescription topic = TopicQueries.describeTopic(admin, name);
             List<TopicPartition> ledPartitions = TopicQueries.listLedPartitions(topic);
             Map<TopicPartition, Long> startOffsets =
@@ -197,7 +198,7 @@ final class TopicCommand {
         String name;
 
         @Override
-        void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             TopicQueries.describeTopic(admin, name);
             admin.deleteTopics(List.of(name)).all().get();
             output.print(Map.of("deleted", name), () -> "Deleted topic " + name + ".");

@@ -10,14 +10,17 @@ import java.util.stream.Collectors;
 /**
  * The layout of a local cluster. Brokers have the IDs 0 to {@code brokerCount - 1}, controllers start at
  * {@link #FIRST_CONTROLLER_ID}. Ports are contiguous from {@code basePort}: the brokers' Kafka ports, their peer
- * ports, their metrics ports, then a peer port and a metrics port for each controller.
+ * ports, their metrics ports, then a peer port and a metrics port for each controller, then
+ * three ports for each broker that was added later.
  *
+ * @param addedBrokerCount how many of {@code brokerCount} were added after the first start
  * @param brokerCpus one taskset CPU list for each broker, or none
  * @param settings configuration keys of every node
  * @param jvmOptions options that follow those of the role's jvm-options file
  */
 public record ClusterSpec(
         int brokerCount,
+        int addedBrokerCount,
         int controllerCount,
         int basePort,
         List<String> brokerCpus,
@@ -25,43 +28,77 @@ public record ClusterSpec(
         List<String> jvmOptions,
         Map<Integer, NodeOverrides> nodeOverrides) {
     public static final int FIRST_CONTROLLER_ID = 1000;
-    public static final ClusterSpec DEFAULTS = new ClusterSpec(3, 3, 9092, List.of(), Map.of(), List.of(), Map.of());
+    public static final ClusterSpec DEFAULTS = new ClusterSpec(3, 0, 3, 9092, List.of(), Map.of(), List.of(), Map.of());
 
     private static final int MIN_BROKER_COUNT = 3;
     private static final int MAX_PORT = 65_535;
     private static final Pattern CPU_LIST = Pattern.compile("\\d+(-\\d+)?(,\\d+(-\\d+)?)*");
 
     public ClusterSpec withBrokerCount(int count) {
-        return new ClusterSpec(count, controllerCount, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
+        return new ClusterSpec(
+                count, addedBrokerCount, controllerCount, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
+    }
+
+    /** Returns the layout with one more broker. All other nodes keep their ports. */
+    public ClusterSpec withAddedBroker() {
+        return new ClusterSpec(
+                brokerCount + 1,
+                addedBrokerCount + 1,
+                controllerCount,
+                basePort,
+                brokerCpus,
+                settings,
+                jvmOptions,
+                nodeOverrides);
     }
 
     public ClusterSpec withControllerCount(int count) {
-        return new ClusterSpec(brokerCount, count, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
+        return new ClusterSpec(
+                brokerCount, addedBrokerCount, count, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
     }
 
     public ClusterSpec withBasePort(int port) {
-        return new ClusterSpec(brokerCount, controllerCount, port, brokerCpus, settings, jvmOptions, nodeOverrides);
+        return new ClusterSpec(
+                brokerCount, addedBrokerCount, controllerCount, port, brokerCpus, settings, jvmOptions, nodeOverrides);
     }
 
     public ClusterSpec withBrokerCpus(List<String> cpuLists) {
-        return new ClusterSpec(brokerCount, controllerCount, basePort, cpuLists, settings, jvmOptions, nodeOverrides);
+        return new ClusterSpec(
+                brokerCount,
+                addedBrokerCount,
+                controllerCount,
+                basePort,
+                cpuLists,
+                settings,
+                jvmOptions,
+                nodeOverrides);
     }
 
     /** Adds to the existing settings; a repeated key takes the new value. */
     public ClusterSpec withSettings(Map<String, String> additions) {
         Map<String, String> merged = new TreeMap<>(settings);
         merged.putAll(additions);
-        return new ClusterSpec(brokerCount, controllerCount, basePort, brokerCpus, merged, jvmOptions, nodeOverrides);
+        return new ClusterSpec(
+                brokerCount,
+                addedBrokerCount,
+                controllerCount,
+                basePort,
+                brokerCpus,
+                merged,
+                jvmOptions,
+                nodeOverrides);
     }
 
     public ClusterSpec withJvmOptions(List<String> options) {
-        return new ClusterSpec(brokerCount, controllerCount, basePort, brokerCpus, settings, options, nodeOverrides);
+        return new ClusterSpec(
+                brokerCount, addedBrokerCount, controllerCount, basePort, brokerCpus, settings, options, nodeOverrides);
     }
 
     public ClusterSpec withNodeOverrides(int nodeId, NodeOverrides overrides) {
         Map<Integer, NodeOverrides> merged = new TreeMap<>(nodeOverrides);
         merged.put(nodeId, overrides);
-        return new ClusterSpec(brokerCount, controllerCount, basePort, brokerCpus, settings, jvmOptions, merged);
+        return new ClusterSpec(
+                brokerCount, addedBrokerCount, controllerCount, basePort, brokerCpus, settings, jvmOptions, merged);
     }
 
     public int countPorts() {
@@ -71,19 +108,22 @@ public record ClusterSpec(
     /** Returns the brokers, then the controllers. */
     public List<NodeSpec> listNodes() {
         List<NodeSpec> nodes = new ArrayList<>();
+        int initialCount = brokerCount - addedBrokerCount;
         for (int id = 0; id < brokerCount; id++) {
-            int kafkaPort = basePort + id;
+            boolean isAdded = id >= initialCount;
+            int kafkaPort = basePort + (isAdded ? 3 * id + 2 * controllerCount : id);
+            int portStride = isAdded ? 1 : initialCount;
             nodes.add(new NodeSpec(
                     id,
                     NodeRole.BROKER,
                     findOverrides(id).host(),
                     kafkaPort,
-                    kafkaPort + brokerCount,
-                    kafkaPort + 2 * brokerCount));
+                    kafkaPort + portStride,
+                    kafkaPort + 2 * portStride));
         }
         for (int index = 0; index < controllerCount; index++) {
             int id = FIRST_CONTROLLER_ID + index;
-            int peerPort = basePort + 3 * brokerCount + 2 * index;
+            int peerPort = basePort + 3 * initialCount + 2 * index;
             nodes.add(new NodeSpec(id, NodeRole.CONTROLLER, findOverrides(id).host(), null, peerPort, peerPort + 1));
         }
         return nodes;

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Controls the node processes of one cluster directory. All state is in cluster.json, so any thread of any process
@@ -181,6 +182,23 @@ public final class LocalCluster {
                     .formatted(node, getPid(nodeId).orElse(-1)));
         }
         waitForNodes(started, "listening", StartingNode::isListening);
+    }
+
+    /** Adds a broker with the next ID and starts it. {@code cpuList} is needed exactly if the brokers are pinned. */
+    public NodeSpec addBroker(@Nullable String cpuList) {
+        NodeSpec node = manifestFile.runLocked(() -> {
+            Manifest manifest = manifestFile.readManifest();
+            List<String> cpuLists = Stream.concat(manifest.spec().brokerCpus().stream(), Stream.ofNullable(cpuList))
+                    .toList();
+            ClusterSpec spec = manifest.spec().withAddedBroker().withBrokerCpus(cpuLists);
+            spec.validateLayout();
+            NodeSpec added = spec.listNodes(NodeRole.BROKER).getLast();
+            NodeConfigFile.writeConfig(directory, spec, added);
+            manifestFile.writeManifest(new Manifest(spec, manifest.processes()));
+            return added;
+        });
+        waitForNodes(spawnStoppedNodes(List.of(node)), "ready", StartingNode::isReady);
+        return node;
     }
 
     /** Sends SIGTERM, and SIGKILL if the node has not exited after 30 s. */

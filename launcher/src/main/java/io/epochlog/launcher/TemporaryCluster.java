@@ -19,7 +19,9 @@ public final class TemporaryCluster implements AutoCloseable {
         this.ports = ports;
     }
 
-    /** Starts {@code spec} in a new child of {@code parentDirectory}. The base port of {@code spec} is ignored. */
+    /** Starts {@code spec} in a new child of {@code parentDirectory}. The base port of {@code spec} is ignored.
+     * Ports are also reserved for one added broker.
+     */
     public static TemporaryCluster start(Path parentDirectory, ClusterSpec spec) {
         return start(parentDirectory, spec, new EpochlogProgram());
     }
@@ -33,8 +35,8 @@ public final class TemporaryCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new LauncherException("cannot create a directory in " + parentDirectory, e);
         }
-        TemporaryCluster temporary =
-                new TemporaryCluster(directory, PortRange.reservePorts(spec.countPorts()), program);
+        TemporaryCluster temporary = new TemporaryCluster(
+                directory, PortRange.reservePorts(spec.withAddedBroker().countPorts()), program);
         Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
         try {
             temporary.cluster.startCluster(spec.withBasePort(temporary.ports.getBasePort()));

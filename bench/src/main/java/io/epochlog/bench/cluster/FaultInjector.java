@@ -68,6 +68,7 @@ public final class FaultInjector implements AutoCloseable {
         int nodeId = cluster.getBrokers().get(fault.brokerIndex()).id();
         switch (fault.action()) {
             case KILL -> cluster.killNode(nodeId);
+            case STOP -> cluster.stopNode(nodeId);
             case RESTART -> cluster.restartNode(nodeId);
             case PAUSE -> cluster.pauseNode(nodeId);
             case RESUME -> cluster.resumeNode(nodeId);

@@ -7,6 +7,7 @@ public record Fault(double atSeconds, Action action, int brokerIndex) {
     /** What happens to the broker. Every restart first kills the broker if it is running. */
     public enum Action {
         KILL,
+        STOP,
         RESTART,
         PAUSE,
         RESUME,

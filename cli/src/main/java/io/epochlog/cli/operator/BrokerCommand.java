@@ -18,9 +18,14 @@ import picocli.CommandLine.Spec;
 /** Groups the commands that act on brokers. */
 @Command(
         name = "broker",
-        description = "List brokers and declare their data lost.",
+        description = "List, drain and decommission brokers, and declare their data lost.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {BrokerCommand.ListCommand.class, BrokerCommand.DeclareLostCommand.class})
+        subcommands = {
+            BrokerCommand.ListCommand.class,
+            BrokerDrainCommand.class,
+            BrokerDecommissionCommand.class,
+            BrokerCommand.DeclareLostCommand.class
+        })
 public final class BrokerCommand {
     record BrokerRow(
             int id, long incarnation, boolean live, boolean draining, String address, String rack, String machine) {

@@ -108,6 +108,11 @@ final class ClusterView {
                 OperatorResponse.Controllers.class);
     }
 
+    /** Returns the current state of every topic, the internal one included. */
+    List<Topic> fetchAllTopics() {
+        return getTopicNames().stream().map(this::fetchTopic).toList();
+    }
+
     List<String> getTopicNames() {
         return cluster.topicNames();
     }

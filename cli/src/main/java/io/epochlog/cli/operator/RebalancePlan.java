@@ -1,0 +1,107 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.cli.CommandException;
+import io.epochlog.cli.Table;
+import io.epochlog.controller.RebalancePlanner;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The changes that would balance a cluster, and each broker's load before and after them. */
+record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<PartitionChange> partitions) {
+    record BrokerChange(int id, Load before, Load after) {}
+
+    record Load(int replicaCount, int preferredLeaderCount, int peerCount) {}
+
+    record PartitionChange(String topic, int partition, List<Integer> before, List<Integer> after, long copyBytes) {}
+
+    static RebalancePlan createPlan(ClusterView cluster, int peerLimit) {
+        if (!cluster.isMetadataCurrent()) {
+            throw new CommandException("no controller answered, so the assignments may be stale");
+        }
+        List<Topic> topics = cluster.fetchAllTopics();
+        Map<PartitionId, List<Integer>> assignments = new TreeMap<>();
+        for (Topic topic : topics) {
+            int index = 0;
+            for (PartitionState state : topic.partitions()) {
+                if (!state.targetReplicas().isEmpty()) {
+                    throw new CommandException(
+                            "partition %s-%d is moving; run 'epochlog reassignment status --wait' or 'epochlog reassignment cancel' first"
+                                    .formatted(topic.name(), index));
+                }
+                assignments.put(new PartitionId(topic.id(), index++), state.replicas());
+            }
+        }
+        Map<PartitionId, List<Integer>> targets =
+                RebalancePlanner.planReassignments(cluster.getBrokers(), assignments, peerLimit);
+        List<PartitionChange> partitions = topics.stream()
+                .flatMap(topic -> describeChanges(cluster, topic, targets).stream())
+                .toList();
+        Map<Integer, Load> loadsBefore = computeLoads(assignments.values());
+        assignments.putAll(targets);
+        Map<Integer, Load> loadsAfter = computeLoads(assignments.values());
+        Load noLoad = new Load(0, 0, 0);
+        List<BrokerChange> brokers = cluster.getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .map(id ->
+                        new BrokerChange(id, loadsBefore.getOrDefault(id, noLoad), loadsAfter.getOrDefault(id, noLoad)))
+                .toList();
+        return new RebalancePlan(
+                partitions.stream().mapToLong(PartitionChange::copyBytes).sum(), brokers, partitions);
+    }
+
+    String formatText() {
+        Table table = new Table("BROKER", "REPLICAS", "PREFERRED-LEADERS", "PEERS");
+        brokers.forEach(broker -> table.addRow(
+                broker.id(),
+                broker.before().replicaCount() + " -> " + broker.after().replicaCount(),
+                broker.before().preferredLeaderCount() + " -> " + broker.after().preferredLeaderCount(),
+                broker.before().peerCount() + " -> " + broker.after().peerCount()));
+        return table + "\n\n"
+                + (partitions.isEmpty()
+                        ? "No move would improve the balance."
+                        : "The plan changes %d partitions and copies %s."
+                                .formatted(partitions.size(), ByteRateConverter.formatBytes(copyBytes)));
+    }
+
+    private static List<PartitionChange> describeChanges(
+            ClusterView cluster, Topic topic, Map<PartitionId, List<Integer>> targets) {
+        List<Integer> changedIndexes = ClusterView.selectPartitions(topic, null).stream()
+                .filter(index -> targets.containsKey(new PartitionId(topic.id(), index)))
+                .toList();
+        List<PartitionChange> changes = new ArrayList<>();
+        cluster.fetchReplicas(topic, changedIndexes).forEach((index, replicas) -> {
+            List<Integer> before = topic.partitions().get(index).replicas();
+            List<Integer> after = Objects.requireNonNull(targets.get(new PartitionId(topic.id(), index)));
+            long addedCount = after.stream()
+                    .filter(brokerId -> !before.contains(brokerId))
+                    .count();
+            changes.add(new PartitionChange(
+                    topic.name(), index, before, after, addedCount * ReassignmentStatus.findLargestSize(replicas)));
+        });
+        return changes;
+    }
+
+    private static Map<Integer, Load> computeLoads(Collection<List<Integer>> assignments) {
+        Map<Integer, List<List<Integer>>> assignmentsByBroker = new TreeMap<>();
+        assignments.forEach(replicas -> replicas.forEach(brokerId -> assignmentsByBroker
+                .computeIfAbsent(brokerId, _ -> new ArrayList<>())
+                .add(replicas)));
+        Map<Integer, Load> loads = new TreeMap<>();
+        assignmentsByBroker.forEach((brokerId, own) -> loads.put(
+                brokerId,
+                new Load(
+                        own.size(),
+                        (int) own.stream()
+                                .filter(replicas -> replicas.getFirst().equals(brokerId))
+                                .count(),
+                        (int) own.stream().flatMap(List::stream).distinct().count() - 1)));
+        return loads;
+    }
+}

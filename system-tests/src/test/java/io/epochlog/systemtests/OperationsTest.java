@@ -1,0 +1,166 @@
+package io.epochlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.Polling;
+import io.epochlog.systemtests.fixture.BackgroundLoad;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.LogRecord;
+import io.epochlog.systemtests.fixture.StockClients;
+import io.epochlog.systemtests.fixture.TestProcess;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** An operator changes the cluster while a producer and a consumer run, and every record is verified. */
+class OperationsTest {
+    private static final String TOPIC = "events";
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private LocalCluster cluster;
+    private BackgroundLoad load;
+    private Admin admin;
+
+    @BeforeEach
+    void startLoad() throws Exception {
+        cluster = fixture.getCluster();
+        admin = cluster.createAdmin();
+        load = new BackgroundLoad(fixture.getClients(), fixture.getClients().createTopic(TOPIC, 12));
+    }
+
+    @AfterEach
+    void stopLoad() {
+        load.close();
+        admin.close();
+    }
+
+    @Test
+    void drainsAndRestartsBrokersAndReplacesControllers() throws Exception {
+        assertThat(fixture.runCommand("broker", "drain", "0").assertSuccess().output())
+                .contains("leads no partition");
+        assertThat(describePartitions())
+                .allMatch(partition -> partition.leader().id() != 0);
+        fixture.runCommand("broker", "drain", "7").assertFailure("brokerId=7 is not registered");
+
+        for (int brokerId : List.of(0, 1)) {
+            cluster.stopNode(brokerId);
+            assertThat(Files.readString(cluster.getDirectory().getLogFile(brokerId)))
+                    .contains("has handed over");
+            load.waitForProgress();
+            cluster.startNode(brokerId);
+            cluster.waitUntilHealthy();
+        }
+
+        cluster.wipeDisk(1000);
+        cluster.startCluster();
+        // From here on, every metadata change needs the replacement.
+        cluster.killNode(1001);
+        fixture.allowStoppedNodes();
+        fixture.runCommand("topic", "alter", TOPIC, "--partitions", "3", "--config", "retention.bytes=1")
+                .assertFailure("partitionCount=3");
+        fixture.runCommand("topic", "alter", TOPIC, "--partitions", "15", "--config", "retention.ms=86400000")
+                .assertSuccess();
+        JsonNode settings = fixture.runCommand("topic", "describe", TOPIC, "--json")
+                .assertSuccess()
+                .parseJson()
+                .get("settings");
+        assertThat(settings.get("retention.ms").asText()).isEqualTo("86400000");
+        assertThat(settings.get("retention.bytes").asText()).isEqualTo("-1");
+        waitUntil(() -> describePartitions().stream()
+                .allMatch(partition -> partition.replicas().getFirst().equals(partition.leader())));
+        waitUntil(() -> fixture.getClients().readTopic(TOPIC).getLast().partition() == 14);
+
+        load.verifyRecords();
+    }
+
+    @Test
+    void addsRebalancesAndDecommissionsBrokers() throws Exception {
+        StockClients clients = fixture.getClients();
+        List<LogRecord> archived = clients.produceRecords(clients.createTopic("archive", 12), 30_000);
+        TestProcess.createEpochlog(
+                        "cluster",
+                        "add-broker",
+                        "--data-directory",
+                        cluster.getDirectory().root().toString())
+                .run()
+                .assertSuccess();
+        assertThat(fixture.runCommand("cluster", "rebalance").assertSuccess().output())
+                .contains("The plan changes");
+        assertThat(countReplicas(3)).isZero();
+
+        fixture.runCommand("cluster", "rebalance", "--execute", "--no-wait", "--throttle", "1KiB")
+                .assertSuccess();
+        load.waitForProgress();
+        JsonNode status = fixture.runCommand("reassignment", "status", "--json")
+                .assertSuccess()
+                .parseJson();
+        assertThat(status.get("remaining_bytes").asLong()).isGreaterThan(1 << 20);
+        fixture.runCommand("cluster", "rebalance").assertFailure("is moving");
+        fixture.runCommand("reassignment", "cancel").assertSuccess();
+        fixture.runCommand("reassignment", "status", "--wait").assertSuccess();
+        assertThat(admin.describeTopics(List.of("archive"))
+                        .allTopicNames()
+                        .get()
+                        .get("archive")
+                        .partitions())
+                .anyMatch(partition -> partition.replicas().stream().noneMatch(node -> node.id() == 3));
+
+        fixture.runCommand("cluster", "rebalance", "--execute", "--no-wait").assertSuccess();
+        fixture.runCommand("reassignment", "throttle", "20MiB").assertSuccess();
+        fixture.runCommand("reassignment", "status", "--wait").assertSuccess();
+        assertThat(countReplicas(3)).isPositive();
+        assertThat(fixture.runCommand("cluster", "rebalance").assertSuccess().output())
+                .contains("No move would improve");
+
+        assertThat(fixture.runCommand("broker", "decommission", "0")
+                        .assertSuccess()
+                        .output())
+                .contains("has no replicas");
+        assertThat(countReplicas(0)).isZero();
+        fixture.runCommand("broker", "decommission", "1").assertFailure("replicationFactor=3");
+        cluster.stopNode(0);
+        fixture.allowStoppedNodes();
+        waitUntil(() -> fixture.runCommand("broker", "list", "--json")
+                        .assertSuccess()
+                        .parseJson()
+                        .size()
+                == 3);
+
+        load.verifyRecords();
+        assertThat(clients.readTopic("archive")).isEqualTo(archived);
+        fixture.runCommand("cluster", "verify").assertSuccess();
+    }
+
+    private long countReplicas(int brokerId) {
+        return describePartitions().stream()
+                .flatMap(partition -> partition.replicas().stream())
+                .map(Node::id)
+                .filter(id -> id == brokerId)
+                .count();
+    }
+
+    private List<TopicPartitionInfo> describePartitions() {
+        return admin.describeTopics(List.of(TOPIC))
+                .allTopicNames()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .get(TOPIC)
+                .partitions();
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        assertThat(Polling.waitUntil(StockClients.TIMEOUT, condition)).isTrue();
+    }
+}
