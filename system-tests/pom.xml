@@ -29,11 +29,11 @@
   </dependencies>
   <build>
     <plugins>
-      <!-- Kafka's own tools, for KafkaToolsTest. They stay off the test class path, which the nodes share. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
+        <version>3.8.1</version>
         <executions>
+          <!-- Kafka's own tools, for KafkaToolsTest. They stay off the test class path, which the nodes share. -->
           <execution>
             <id>copy-kafka-tools</id>
             <goals>
@@ -101,12 +101,6 @@
               </artifactItems>
             </configuration>
           </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
-        <executions>
           <execution>
             <id>copy-kafka-3-client</id>
             <phase>pre-integration-test</phase>

@@ -148,7 +148,7 @@ class AdminApiTest {
                 .containsExactly("86400000 from 1", "-1 from 5");
         assertThat(results.get(1).configs())
                 .extracting(DescribeConfigsResourceResult::name)
-                .containsExactly("data.directory");
+                .containsExactly("data.directory", "leader.replication.throttled.rate");
         DescribeLogDirsResult directory = client.callApi(
                         new DescribeLogDirsRequestData().setTopics(null), DescribeLogDirsResponseData.class)
                 .results()
