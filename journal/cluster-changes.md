@@ -44,3 +44,20 @@ Placement's ring is no target for a rebalance: adding one broker shifts the inte
 between brokers that are already balanced. The planner tracks actual peer sets instead. Without racks, placement gives
 every broker 16 peers, so a strict limit would leave a new broker empty; hence the allowance of two. In
 `RebalancePlannerTest`, every broker ends within 10% of the mean, and only added brokers receive replicas.
+
+## Measurements
+
+One run with stock clients: 300 partitions, 3,000 messages a second, `faults=4:stop:0;8:restart:0;22:stop:1;26:restart:1`,
+then a drain and a rebalance onto a fourth broker. All 240,270 records were verified. The 14 cores were shared with builds
+(load average 45 to 68), and seconds without any change had stalls of 40 to 400 ms, so these are upper bounds. They do not
+show that the targets (a stall under 200 ms, p99 under 100 ms) are met.
+
+| Event | Longest stall |
+|---|---|
+| SIGTERM, first and second | 817 ms, 290 ms |
+| Drain | about 160 ms |
+| Leadership returns to a restarted broker | 1,272 ms, 1,003 ms |
+| Rebalance of 262 partitions and 168 MiB | 962 ms, with p99 of 600 to 815 ms for 3 s |
+
+The three longest stalls coincide with a new JVM's first leaderships. Class loading and compilation of the request path are
+the suspected cause; this was not profiled.
