@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderSet {
     /** Each tick costs four socket calls per session, so a broker with many peers ticks less often. */
-    private static final int SESSIONS_PER_SEND_INTERVAL = 6;
+    private static final int SESSIONS_PER_SEND_INTERVAL = 8;
 
-    private static final int MAX_TICK_MULTIPLE = 3;
+    private static final int MAX_TICK_MULTIPLE = 2;
     private final ReplicationContext context;
     private final Map<PartitionId, Leader> leaders = new LinkedHashMap<>();
     private final Map<Integer, LeaderSession> sessions = new LinkedHashMap<>();

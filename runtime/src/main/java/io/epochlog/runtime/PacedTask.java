@@ -1,14 +1,16 @@
 package io.epochlog.runtime;
 
 /**
- * Coalesces requests to run a task into at most one run per interval. After an idle interval the task runs as soon as
- * the loop is free; otherwise it runs at multiples of the interval, so that tasks with equal intervals share a wake-up.
- * While a run would serve only a few requests the interval is a quarter as long, so that a quiet system waits less.
+ * Coalesces requests to run a task into at most one run per step. After an idle step the task runs as soon as the loop
+ * is free; otherwise it runs at multiples of the step, so that tasks with equal intervals share a wake-up. The step
+ * follows the request rate in powers of two, from a quarter of the interval when quiet to twice the interval at peak.
  */
 public final class PacedTask {
-    private static final int QUIET_DIVISOR = 4;
+    private static final int MIN_STEPS_PER_INTERVAL = 4;
+    private static final int MAX_QUARTERS_PER_STEP = 8;
     private static final int WINDOW_INTERVAL_COUNT = 8;
-    private static final int BUSY_REQUESTS_PER_INTERVAL = 16;
+    /** Each this many requests per interval lengthen the step by a quarter of the interval. */
+    private static final int REQUESTS_PER_QUARTER = 14;
 
     private final EventLoop loop;
     private final Runnable task;
@@ -17,7 +19,7 @@ public final class PacedTask {
     private long nextRunNanos;
     private long windowStartNanos;
     private long windowRequestCount;
-    private boolean busy;
+    private long quartersPerStep = 1;
     private boolean scheduled;
 
     public PacedTask(EventLoop loop, long intervalNanos, Runnable task) {
@@ -46,15 +48,16 @@ public final class PacedTask {
 
     private void runTask() {
         scheduled = false;
-        if (intervalNanos >= QUIET_DIVISOR) {
+        if (intervalNanos >= MIN_STEPS_PER_INTERVAL) {
             long nowNanos = loop.getMonotonicNanos();
             long windowIntervalCount = (nowNanos - windowStartNanos) / intervalNanos;
             if (windowIntervalCount >= WINDOW_INTERVAL_COUNT) {
-                busy = windowRequestCount >= windowIntervalCount * BUSY_REQUESTS_PER_INTERVAL;
+                long quarterCount = windowRequestCount / windowIntervalCount / REQUESTS_PER_QUARTER;
+ quartersPerStep = Integer.highestOneBit(Math.clamp(quarterCount, 1, MAX_QUARTERS_PER_STEP));
                 windowStartNanos = nowNanos;
                 windowRequestCount = 0;
             }
-            long stepNanos = busy ? intervalNanos : intervalNanos / QUIET_DIVISOR;
+            long stepNanos = intervalNanos / MIN_STEPS_PER_INTERVAL * quartersPerStep;
             nextRunNanos = (nowNanos / stepNanos + 1) * stepNanos;
         }
         task.run();

@@ -13,12 +13,13 @@ class PacedTaskTest {
     private final PacedTask task = new PacedTask(loop, 100, () -> runTimesNanos.add(loop.nowNanos));
 
     @Test
-    void runsAtMultiplesOfIntervalUnderLoad() {
-        for (long requestNanos = 0; requestNanos < 1_250; requestNanos += 2) {
+    void runsAtMultiplesOfTwiceTheIntervalAtPeak() {
+        for (long requestNanos = 0; requestNanos < 1_650; requestNanos++) {
             loop.advanceTo(requestNanos);
-            task.requestRun();
-        }
-        assertThat(runTimesNanos).endsWith(800L, 900L, 1_000L, 1_100L, 1_200L);
+ task.requestRun();
+ task.requestRun();
+ }
+ assertThat(runTimesNanos).endsWith(800L, 1_000L, 1_200L, 1_400L, 1_600L);
     }
 
     @Test

@@ -221,7 +221,7 @@ public final class Catalog {
                 "storage.commit.interval.ns",
                 "commitIntervalNanos",
                 createRange("nanoseconds", 0, 100_000_000),
-                "The tick on which a busy broker syncs its write-ahead log.");
+                "The tick of write-ahead log syncs. It varies with load from a quarter of this to twice this.");
         storage.expose(
                 "storage.segment.bytes",
                 "segmentBytes",
@@ -255,7 +255,7 @@ public final class Catalog {
                 "replication.send.interval.ns",
                 "sendIntervalNanos",
                 createRange("nanoseconds", 0, 100_000_000),
-                "The tick on which a busy leader sends to its followers.");
+                "The tick on which a leader sends to its followers. It varies with load, and doubles above eight peers.");
         replication.expose(
                 "replication.stall.timeout.ms",
                 "stallTimeoutMs",
