@@ -88,7 +88,7 @@ public final class Catalog {
             "network.threads",
             createRange("threads", 0, 64).allowAuto(),
             "auto",
-            "Threads for client connections; with 0 the state thread carries them. auto is (cores - 2) / 2, at most 4.");
+            "Threads for client connections; with 0 the state thread carries them. auto is half the cores, rounded down, at most 4.");
     /**
      * Off by default: 500000 saved about 2 us per request at 20,000 requests a second, which was within the noise
      * (journal/server-runtime.md). Turn it on where a profile of a busy broker shows wake-ups.

@@ -158,7 +158,7 @@ public final class NodeConfig {
     public int computeNetworkThreadCount(int coreCount) {
         return getValue(Catalog.NETWORK_THREADS)
                 .map(Long::intValue)
-                .orElse(Math.clamp((coreCount - 2) / 2, 0, MAX_AUTO_NETWORK_THREADS));
+                .orElse(Math.min(coreCount / 2, MAX_AUTO_NETWORK_THREADS));
     }
 
     private void checkRole() {

@@ -61,7 +61,7 @@ class NodeConfigTest {
         NodeConfig config = readConfig(BROKER);
 
         assertThat(IntStream.of(1, 2, 3, 4, 8, 64).map(config::computeNetworkThreadCount))
-                .containsExactly(0, 0, 0, 1, 3, 4);
+                .containsExactly(0, 1, 1, 2, 4, 4);
     }
 
     @ParameterizedTest
