@@ -15,6 +15,11 @@ public interface ClientConnection {
     /** Queues a response. Responses that are queued during one task of the state thread share a socket write. */
     void send(ResponseFrame response);
 
+    /** Returns how long the latest Fetch request waited for the transport's thread, which shows whether that is saturated. */
+    default long getFetchQueueDelayNanos() {
+        return 0;
+    }
+
     /** Stops or resumes reading. Requests that were already read can still arrive. */
     void setReadingPaused(boolean paused);
 

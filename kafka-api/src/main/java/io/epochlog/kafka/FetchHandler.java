@@ -129,7 +129,7 @@ final class FetchHandler {
             }
         }
         long nowMs = context.getLoop().getMonotonicMs();
-        pacer.recordResponse(nowMs, partitions.size());
+        pacer.recordResponse(nowMs, partitions.size(), exchange.getSession().getFetchQueueDelayNanos());
         boolean paced = caughtUp && sizeBytes > 0 && sizeBytes < UNPACED_RESPONSE_BYTES;
         exchange.getSession().getConsumerState().recordResponse(nowMs, paced ? pacer.getIntervalMs() : 0);
         responseCounter.increment();

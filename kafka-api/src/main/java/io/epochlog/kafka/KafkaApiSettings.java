@@ -44,7 +44,7 @@ public record KafkaApiSettings(
             64 * MIB,
             8 * MIB,
             32 * MIB,
-            52, 20_000,
+            36, 18_000,
             5_000,
             Map.of(),
             50_000,

@@ -78,6 +78,10 @@ final class Session implements ClientSession {
         return unansweredBytes;
     }
 
+    long getFetchQueueDelayNanos() {
+        return connection.getFetchQueueDelayNanos();
+    }
+
     ConsumerState getConsumerState() {
         return consumerState;
     }

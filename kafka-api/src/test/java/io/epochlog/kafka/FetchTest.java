@@ -194,7 +194,7 @@ class FetchTest {
                             .setMaxWaitMs(0)));
             cluster.simulation.runForMs(1);
         }
-        assertThat(measureResponseIntervalMs(2)).isBetween(48L, 53L);
+        assertThat(measureResponseIntervalMs(2)).isBetween(32L, 37L);
         cluster.simulation.runForMs(2_000);
         assertThat(measureResponseIntervalMs(4)).isLessThan(15);
     }

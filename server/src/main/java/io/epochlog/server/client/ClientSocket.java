@@ -44,9 +44,10 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     private final Queue<ByteBuffer> requests = new ArrayDeque<>();
     private final Runnable turnTask = this::dispatchRequests;
     private final List<ResponseFrame> responses = new ArrayList<>(2);
+    private final Runnable fetchTurnTask = this::dispatchFetch;
     private final Runnable writeTask = this::writeResponses;
     private int responseBytes;
-    private boolean fetching;
+    private long fetchQueuedNanos;
     private long queuedBytes;
     private long unsentBytes;
     private long accountedBytes;
@@ -125,7 +126,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
             return;
         }
         if (responses.isEmpty()) {
-            requestTurn(writeTask, fetching);
+            loop.executeAtLowPriority(writeTask);
         }
         if (unsentBytes == 0) {
             outputProgressMs = loop.getMonotonicMs();
@@ -267,12 +268,18 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     }
 
     /** A Fetch that waits returns more records, whereas any other request that waits only adds latency. */
-    private void requestTurn(Runnable task, boolean forFetch) {
-        if (forFetch) {
-            loop.executeAtLowestPriority(task);
+    private void requestTurn() {
+        if (isFetch(requests.element())) {
+            fetchQueuedNanos = loop.getMonotonicNanos();
+            loop.executeAtLowestPriority(fetchTurnTask);
         } else {
-            loop.executeAtLowPriority(task);
+            loop.executeAtLowPriority(turnTask);
         }
+    }
+
+    private void dispatchFetch() {
+        link.setFetchQueueDelayNanos(loop.getMonotonicNanos() - fetchQueuedNanos);
+        dispatchRequests();
     }
 
     private static boolean isFetch(ByteBuffer request) {
@@ -306,8 +313,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         accountedBytes = heldBytes;
         if (!turnRequested && canDispatch()) {
             turnRequested = true;
-            fetching = isFetch(requests.element());
-            requestTurn(turnTask, fetching);
+            requestTurn();
         }
         if (disconnected && requests.isEmpty()) {
             loop.execute(this::closeNow);

@@ -34,6 +34,7 @@ final class SessionLink implements ClientConnection {
     private int responseBytes;
     private boolean reportedWritable = true;
     private boolean closing;
+    private volatile long fetchQueueDelayNanos;
 
     SessionLink(
             IoLoop stateLoop,
@@ -100,6 +101,16 @@ final class SessionLink implements ClientConnection {
 
     void rejectClient(String reason) {
         clientLoop.runOnNetworkLoop(() -> clientLoop.rejectSocket(socket, reason));
+    }
+
+    @Override
+    public long getFetchQueueDelayNanos() {
+        return fetchQueueDelayNanos;
+    }
+
+    /** Called on the network thread. */
+    void setFetchQueueDelayNanos(long delayNanos) {
+        fetchQueueDelayNanos = delayNanos;
     }
 
     ClientSession getSession() {

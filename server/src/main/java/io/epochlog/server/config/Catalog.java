@@ -202,7 +202,7 @@ public final class Catalog {
                 "fetch.max.pacing.ms",
                 "maxFetchPacingMs",
                 createRange("milliseconds", 0, 1000),
-                "How long a busy broker may hold a record, from its arrival, to send it with others. 0 answers at once.");
+                "How long a busy broker may hold a record, from its arrival, to send it with others; a saturated one up to twice that. 0 answers at once.");
     }
 
     private static void defineStorageSettings() {

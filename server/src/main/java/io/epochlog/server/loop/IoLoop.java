@@ -25,6 +25,11 @@ public final class IoLoop extends ThreadLoop {
     private static final long PHASE_BUDGET_NANOS = 500_000;
     private static final long NO_WAIT_LIMIT = 0;
 
+    /** Lowest-priority tasks per iteration while low-priority tasks wait, and while none do. */
+    private static final int MIN_LOWEST_PRIORITY_TASKS = 10;
+
+    private static final int MAX_LOWEST_PRIORITY_TASKS = 32;
+
     private final NettyLoop nettyLoop;
     private final Transport transport;
     private final PollPacer pacer;
@@ -67,7 +72,7 @@ public final class IoLoop extends ThreadLoop {
         nettyLoop.lowPriorityTasks.add(task);
     }
 
-    /** Like {@link #executeAtLowPriority}, in a queue of its own, so that a backlog here does not delay that one. */
+    /** Like {@link #executeAtLowPriority}, with only a small share of the loop while low-priority tasks wait. */
     public void executeAtLowestPriority(Runnable task) {
         nettyLoop.lowestPriorityTasks.add(task);
     }
@@ -92,7 +97,7 @@ public final class IoLoop extends ThreadLoop {
             runFlushTasks();
             if (!nettyLoop.canBlock()) {
                 runWithinBudget(nettyLoop.lowPriorityTasks);
-                runWithinBudget(nettyLoop.lowestPriorityTasks);
+                runLowestPriorityTasks();
                 nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
             }
             runFlushTasks();
@@ -100,6 +105,13 @@ public final class IoLoop extends ThreadLoop {
             if (sleepNanos > 0 && nettyLoop.canBlock()) {
                 LockSupport.parkNanos(sleepNanos);
             }
+        }
+    }
+
+    private void runLowestPriorityTasks() {
+        int maxCount = nettyLoop.lowPriorityTasks.isEmpty() ? MAX_LOWEST_PRIORITY_TASKS : MIN_LOWEST_PRIORITY_TASKS;
+        for (int count = 0; count < maxCount && !nettyLoop.lowestPriorityTasks.isEmpty(); count++) {
+            nettyLoop.lowestPriorityTasks.remove().run();
         }
     }
 
