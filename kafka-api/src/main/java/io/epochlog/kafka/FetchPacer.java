@@ -45,7 +45,8 @@ final class FetchPacer {
             long minIntervalMs = Math.round(settings.maxFetchPacingMs() * Math.clamp(load, 0, 1));
             boolean saturated = load > 0 && windowQueuedCount > SATURATED_FRACTION * windowRequestCount;
             long changeMs = saturated ? INCREASE_MS : -elapsedMs / WINDOW_MS;
-            intervalMs = Math.clamp(intervalMs + changeMs, minIntervalMs, load > 0 ? 2L * settings.maxFetchPacingMs() : 0);
+            intervalMs =
+                    Math.clamp(intervalMs + changeMs, minIntervalMs, load > 0 ? 2L * settings.maxFetchPacingMs() : 0);
             windowQueuedCount = 0;
             windowStartMs = nowMs;
             windowRequestCount = 0;

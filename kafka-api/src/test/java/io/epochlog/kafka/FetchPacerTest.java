@@ -1,8 +1,8 @@
 package io.epochlog.kafka;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class FetchPacerTest {
     private final FetchPacer pacer = new FetchPacer(KafkaApiSettings.DEFAULTS);

@@ -53,7 +53,7 @@ public final class PacedTask {
             long windowIntervalCount = (nowNanos - windowStartNanos) / intervalNanos;
             if (windowIntervalCount >= WINDOW_INTERVAL_COUNT) {
                 long quarterCount = windowRequestCount / windowIntervalCount / REQUESTS_PER_QUARTER;
- quartersPerStep = Integer.highestOneBit(Math.clamp(quarterCount, 1, MAX_QUARTERS_PER_STEP));
+                quartersPerStep = Integer.highestOneBit(Math.clamp(quarterCount, 1, MAX_QUARTERS_PER_STEP));
                 windowStartNanos = nowNanos;
                 windowRequestCount = 0;
             }

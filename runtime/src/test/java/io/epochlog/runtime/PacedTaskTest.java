@@ -16,10 +16,10 @@ class PacedTaskTest {
     void runsAtMultiplesOfTwiceTheIntervalAtPeak() {
         for (long requestNanos = 0; requestNanos < 1_650; requestNanos++) {
             loop.advanceTo(requestNanos);
- task.requestRun();
- task.requestRun();
- }
- assertThat(runTimesNanos).endsWith(800L, 1_000L, 1_200L, 1_400L, 1_600L);
+            task.requestRun();
+            task.requestRun();
+        }
+        assertThat(runTimesNanos).endsWith(800L, 1_000L, 1_200L, 1_400L, 1_600L);
     }
 
     @Test
