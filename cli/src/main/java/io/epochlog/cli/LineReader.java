@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import java.util.stream.IntStream;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,7 +26,7 @@ final class LineReader {
         return lineNumber;
     }
 
-    /** Returns the next non-empty line without its terminator, or null at the end of the stream. */
+    /** Returns the next non-blank line without its terminator, or null at the end of the stream. */
     byte @Nullable [] readLine() throws IOException {
         for (int next = input.read(); next >= 0; next = input.read()) {
             lineNumber++;
@@ -40,7 +41,7 @@ final class LineReader {
             byte[] line = buffer.toByteArray();
             int length = line.length > 0 && line[line.length - 1] == '\r' ? line.length - 1 : line.length;
             int startIndex = lineNumber == 1 ? skipByteOrderMark(line) : 0;
-            if (length > startIndex) {
+            if (IntStream.range(startIndex, length).anyMatch(index -> line[index] != ' ' && line[index] != '\t')) {
                 return Arrays.copyOfRange(line, startIndex, length);
             }
         }

@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "produce",
         description =
-                "Write each non-empty line of standard input as one record. Succeeds only if every record was acknowledged.")
+                "Write each non-blank line of standard input as one record. Succeeds only if every record was acknowledged.")
 final class ProduceCommand implements Callable<Integer> {
     enum Compression {
         NONE,

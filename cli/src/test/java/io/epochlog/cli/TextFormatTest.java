@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class TextFormatTest {
     @Test
-    void dropsUtf8ByteOrderMarkAndRefusesUtf16() throws IOException {
-        byte[] utf8 = "\uFEFFkey:value\r\n".getBytes(StandardCharsets.UTF_8);
+    void dropsUtf8ByteOrderMarkAndBlankLineAndRefusesUtf16() throws IOException {
+        byte[] utf8 = "\uFEFF \t\r\nkey:value\r\n".getBytes(StandardCharsets.UTF_8);
         assertThat(new LineReader(new ByteArrayInputStream(utf8), 100).readLine())
                 .asString()
                 .isEqualTo("key:value");

@@ -30,6 +30,15 @@ class NodeConfigTest {
     }
 
     @Test
+    void exportsNoNamesByDefaultIfClientsAuthenticate() throws IOException {
+        String securedBroker = BROKER + "client.sasl.mechanisms=SCRAM-SHA-256\n";
+
+        assertThat(readConfig(BROKER).getMaxSeriesCount()).isEqualTo(50_000);
+        assertThat(readConfig(securedBroker).getMaxSeriesCount()).isZero();
+        assertThat(readConfig(securedBroker + "metrics.max.series=7").getMaxSeriesCount()).isEqualTo(7);
+    }
+
+    @Test
     void readsFileWithByteOrderMarkCrlfAndStraySpaces() throws IOException {
         NodeConfig config = readConfig("\uFEFFnode.id = 8 \r\n\r\n# comment\r\n  node.role=Controller\t\r\n"
                 + "data.directory=data \r\ncontrollers= 7@localhost:23900 , 8@[::1]:23901,9@localhost:23902,\r\n");
