@@ -1,12 +1,12 @@
 package io.epochlog.cli;
 
-import java.util.stream.IntStream;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream at LF or CRLF without decoding it, so that any ASCII-based encoding passes through. */

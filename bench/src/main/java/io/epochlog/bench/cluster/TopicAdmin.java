@@ -27,6 +27,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.RetriableException;
 
 /** Creates, inspects and deletes the topics of one run through the Kafka admin API. */
@@ -143,7 +144,14 @@ public final class TopicAdmin implements AutoCloseable {
                 "delete the topics " + names.getTopicName(0) + " to " + topicNames.getLast(),
                 admin.deleteTopics(topicNames).all(),
                 DELETE_TIMEOUT);
-        await("delete the groups", groupDeletion, DELETE_TIMEOUT);
+        try {
+            await("delete the groups", groupDeletion, DELETE_TIMEOUT);
+        } catch (BenchException e) {
+            // A member whose leave request was lost remains until its session timeout.
+            if (!(e.getCause() instanceof GroupNotEmptyException)) {
+                throw e;
+            }
+        }
     }
 
     @Override

@@ -35,7 +35,8 @@ class NodeConfigTest {
 
         assertThat(readConfig(BROKER).getMaxSeriesCount()).isEqualTo(50_000);
         assertThat(readConfig(securedBroker).getMaxSeriesCount()).isZero();
-        assertThat(readConfig(securedBroker + "metrics.max.series=7").getMaxSeriesCount()).isEqualTo(7);
+        assertThat(readConfig(securedBroker + "metrics.max.series=7").getMaxSeriesCount())
+                .isEqualTo(7);
     }
 
     @Test
