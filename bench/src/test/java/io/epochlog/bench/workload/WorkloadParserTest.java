@@ -78,7 +78,7 @@ class WorkloadParserTest {
             value_sizes=1024              | expected the form size:weight
             value_sizes=8:1               | size=8 is invalid: expected an integer from 20
             burst=5:6:2                   | length_s=6 is invalid
-            faults=1:explode:0            | expected one of kill, restart, pause
+            faults=1:explode:0            | expected one of kill, stop, restart
             faults=1:kill:1               | broker_index=1 is invalid
             faults=31:kill:0              | at_s=31 is invalid
             faults=1:rollback_restart:0   | needs an earlier snapshot_disk
