@@ -28,14 +28,16 @@ final class ApiRegistry {
 
     private final Map<Short, Api> apisByKey = new TreeMap<>();
     private final List<ApiKeys> advertisedKeys = new ArrayList<>();
-    private final AccessRules rules = new AccessRules();
+    private final AccessRules rules;
     private final int maxEntryCount;
     private final @Nullable AccessGate gate;
     private @Nullable BiConsumer<Exchange, byte[]> rawTokenHandler;
 
-    ApiRegistry(BrokerContext context) {
-        maxEntryCount = context.settings().maxRequestEntries();
-        gate = context.settings().security().authenticationRequired() ? new AccessGate(context, rules) : null;
+    /** Without a {@code gate}, every client may do everything. */
+    ApiRegistry(KafkaApiSettings settings, AccessRules rules, @Nullable AccessGate gate) {
+        maxEntryCount = settings.maxRequestEntries();
+        this.rules = rules;
+        this.gate = gate;
     }
 
     /** Serves every stable version of {@code apiKey} that the codec knows. */

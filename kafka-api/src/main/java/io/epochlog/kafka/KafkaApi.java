@@ -60,7 +60,9 @@ public final class KafkaApi {
                 new RefusalLog(runtime),
                 new RequestLatencies(runtime.metrics()));
         sessions = new SessionRegistry(runtime, settings, replicas, context.refusals());
-        apis = new ApiRegistry(context);
+        AccessRules rules = new AccessRules();
+        apis = new ApiRegistry(
+                settings, rules, settings.security().authenticationRequired() ? new AccessGate(context, rules) : null);
         registerSecurityApis();
         registerDataApis();
         registerAdminApis();

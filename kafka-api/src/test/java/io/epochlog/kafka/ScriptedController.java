@@ -133,6 +133,9 @@ final class ScriptedController {
                 return new ControllerReply.Lineage(Optional.ofNullable(lineageByEpoch.get(lookup.epoch())).stream()
                         .toList());
             }
+            case ControllerRequest.ListReassignments _ -> {
+                return new ControllerReply.OriginalAssignments(Map.of());
+            }
             case ControllerRequest.DeleteTopic deletion ->
                 commitRecords(List.of(new MetadataRecord.RemoveTopic(deletion.topicId())));
             default -> {}

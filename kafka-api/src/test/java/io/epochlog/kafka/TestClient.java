@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A connection that exchanges serialized frames with a broker, and checks their size and order. */
 final class TestClient implements ClientConnection {
@@ -38,6 +39,9 @@ final class TestClient implements ClientConnection {
     private int nextCorrelationId;
     /** Runs after each response has arrived. */
     Runnable responseListener = () -> {};
+
+    @Nullable
+    String certificateSubject;
 
     boolean closed;
     boolean readingPaused;
@@ -163,6 +167,11 @@ final class TestClient implements ClientConnection {
     @Override
     public InetAddress getClientAddress() {
         return InetAddress.getLoopbackAddress();
+    }
+
+    @Override
+    public @Nullable String getCertificateSubject() {
+        return certificateSubject;
     }
 
     @Override

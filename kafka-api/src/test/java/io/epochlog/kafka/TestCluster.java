@@ -29,6 +29,8 @@ final class TestCluster {
     /** Group requests, which the test answers. */
     final List<Consumer<ApiMessage>> groupCallbacks = new ArrayList<>();
 
+    final List<ApiMessage> groupRequests = new ArrayList<>();
+
     private final Map<Integer, Broker> brokers = new TreeMap<>();
 
     record Broker(
@@ -125,8 +127,10 @@ final class TestCluster {
                 throw new AssertionError("brokerId=" + runtime.nodeId() + " reported damage");
             }
         });
-        KafkaApi api = new KafkaApi(
-                runtime, settings, channel, replicas, store, (_, _, callback) -> groupCallbacks.add(callback));
+        KafkaApi api = new KafkaApi(runtime, settings, channel, replicas, store, (_, request, callback) -> {
+            groupRequests.add(request);
+            groupCallbacks.add(callback);
+        });
         brokers.put(runtime.nodeId(), new Broker(runtime, channel, store, replicas, api));
         store.beginIncarnation(
                 controller.image.getClusterId(),

@@ -3,14 +3,11 @@ package io.epochlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.ClusterSpec;
-import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
-import io.epochlog.systemtests.fixture.TestProcess;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,16 +136,7 @@ class KafkaToolsTest {
     }
 
     private static CommandResult runToolUnchecked(String tool, String arguments) {
-        return new TestProcess(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:+UseSerialGC",
-                        "-Dlogback.configurationFile=cli-logback.xml",
-                        "-cp",
-                        "target/kafka-tools/*" + File.pathSeparator + Installation.getClassPath(),
-                        "org.apache.kafka.tools." + tool,
-                        "--bootstrap-server",
-                        FIXTURE.getBootstrapServers())
+        return FIXTURE.createKafkaTool(tool)
                 .addArguments(arguments.split(" ", -1))
                 .run();
     }

@@ -1,0 +1,304 @@
+package io.epochlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.launcher.CertificateAuthority;
+import io.epochlog.launcher.ClusterSecurity;
+import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.LogFiles;
+import io.epochlog.launcher.NodeSpec;
+import io.epochlog.launcher.Polling;
+import io.epochlog.runtime.network.PeerService;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.LogRecord;
+import io.epochlog.systemtests.fixture.StockClients;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Misbehaving connections to the ports of a secure cluster whose nodes have a heap of 160 MiB. */
+class SecurePortsTest {
+    private static final int MAX_CONNECTIONS = 100;
+    private static final int MIB = 1 << 20;
+    private static final int PEER_MAGIC = 0x45504F43;
+
+    @RegisterExtension
+    static final ClusterFixture FIXTURE = new ClusterFixture(ClusterSpec.DEFAULTS
+            .withControllerCount(1)
+            .withJvmOptions(List.of("-Xms160m", "-Xmx160m", "-Xmn32m", "-XX:MaxDirectMemorySize=256m"))
+            .withSettings(ClusterSecurity.createSettings())
+            .withSettings(Map.of(
+                    "client.max.connections",
+                    "" + MAX_CONNECTIONS,
+                    "peer.max.connections",
+                    "" + MAX_CONNECTIONS,
+                    "client.max.request.bytes",
+                    "" + 8 * MIB,
+                    "client.max.buffered.bytes",
+                    "" + 32 * MIB,
+                    "client.transfer.timeout.ms",
+                    "10000",
+                    "network.threads",
+                    "1",
+                    "storage.checkpoint.interval.bytes",
+                    "" + 16 * MIB,
+                    "storage.cache.bytes",
+                    "" + 32 * MIB)));
+
+    private final LocalCluster cluster = FIXTURE.getCluster();
+    private final ClusterSecurity security = cluster.getSecurity();
+    private final NodeSpec broker = cluster.getNode(0);
+    private final int kafkaPort = Objects.requireNonNull(broker.kafkaPort());
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @AfterEach
+    void closeSockets() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void acceptsPeerOnlyWithCertificateOfItsNodeId() throws Exception {
+        for (NodeSpec node : List.of(broker, cluster.getControllers().getFirst())) {
+            int port = node.peerPort();
+            SSLContext nodeOne = createContext(security.getNodeCertificateFile(1), "peer-ca.pem");
+            assertThat(isPeerAccepted(connectTls(nodeOne, port), 1, node)).isTrue();
+            assertThat(isPeerAccepted(connectTls(nodeOne, port), 2, node)).isFalse();
+            assertThat(isPeerAccepted(
+                            connectTls(createContext(security.getAdminCertificateFile(), "peer-ca.pem"), port),
+                            1,
+                            node))
+                    .isFalse();
+            assertThat(isPeerAccepted(connectTls(createContext(null, "peer-ca.pem"), port), 1, node))
+                    .isFalse();
+            assertThat(isPeerAccepted(connect(port), 1, node)).isFalse();
+
+            // The authority has the trusted one's name, so that the JDK presents the certificate.
+            Path forged = cluster.getDirectory().root().resolve("forged.pem");
+            new CertificateAuthority("epochlog nodes").issueCertificate("epochlog-node-1", List.of(), forged);
+            assertThat(isPeerAccepted(connectTls(createContext(forged, "peer-ca.pem"), port), 1, node))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void silentConnectionsDoNotLockOutClientsOrPeers() throws Exception {
+        for (int index = 0; index < 3 * MAX_CONNECTIONS; index++) {
+            connect(kafkaPort);
+            connect(broker.peerPort());
+        }
+        assertThat(isPeerAccepted(
+                        connectTls(createContext(security.getNodeCertificateFile(1), "peer-ca.pem"), broker.peerPort()),
+                        1,
+                        broker))
+                .isTrue();
+        checkRoundTrip("silent");
+        waitForLogText("it has not authenticated, and client.max.connections=100", "peer.max.connections=100");
+        for (Socket socket : sockets.subList(0, 6 * MAX_CONNECTIONS)) {
+            assertThat(isClosedByNode(socket)).isTrue();
+        }
+    }
+
+    @Test
+    void closesUnauthenticatedConnectionThatAnnouncesLargeRequestOrKeepsTalking() throws Exception {
+        SSLContext anonymous = createContext(null, "ca.pem");
+        Socket large = connectTls(anonymous, kafkaPort);
+        large.setSoTimeout(5_000);
+        large.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES).putInt(8 * 1024 + 1).array());
+        assertThat(isClosedByNode(large)).isTrue();
+
+        Socket talker = connectTls(anonymous, kafkaPort);
+        assertThat(isAnswered(talker, new ApiVersionsRequest.Builder().build((short) 0)))
+                .isTrue();
+        assertThat(Polling.waitUntil(
+                        StockClients.TIMEOUT,
+                        () -> !isAnswered(talker, new ApiVersionsRequest.Builder().build((short) 0))))
+                .isTrue();
+    }
+
+    @Test
+    void staysWithinHeapWhileClientsHoldIncompleteAndOversizedRequests() throws Exception {
+        SSLContext admin = createContext(security.getAdminCertificateFile(), "ca.pem");
+        byte[] incomplete = ByteBuffer.allocate(8 * MIB).putInt(8 * MIB).array();
+        for (int index = 0; index < 40; index++) {
+            connectTls(admin, kafkaPort).getOutputStream().write(incomplete);
+        }
+        // Each name takes two bytes on the wire and hundreds on the heap.
+        Socket wide = connectTls(admin, kafkaPort);
+        DescribeGroupsRequestData groups = new DescribeGroupsRequestData().setGroups(Collections.nCopies(900_000, "g"));
+        assertThat(isAnswered(wide, new DescribeGroupsRequest.Builder(groups).build()))
+                .isFalse();
+
+        checkRoundTrip("memory");
+        waitForLogText("client.max.request.entries=50000");
+    }
+
+    @Test
+    void closesConsumersThatTakeNoResponses() throws Exception {
+        checkRoundTrip("unread");
+        FetchRequestData fetch = new FetchRequestData()
+                .setMinBytes(1)
+                .setTopics(List.of(new FetchTopic()
+                        .setTopic("unread")
+                        .setPartitions(IntStream.range(0, 6)
+                                .mapToObj(index ->
+                                        new FetchPartition().setPartition(index).setPartitionMaxBytes(MIB))
+                                .toList())));
+        byte[] frame = encodeFrame(new FetchRequest(fetch, (short) 12));
+        SSLContext admin = createContext(security.getAdminCertificateFile(), "ca.pem");
+        for (int index = 0; index < 60; index++) {
+            Socket socket = connectTls(admin, kafkaPort);
+            for (int count = 0; count < 30; count++) {
+                socket.getOutputStream().write(frame);
+            }
+        }
+
+        checkRoundTrip("after-unread");
+        assertThat(Polling.waitUntil(StockClients.TIMEOUT, () -> fetchConnectionCount() == 0))
+                .isTrue();
+    }
+
+    private void checkRoundTrip(String topic) throws Exception {
+        StockClients clients = FIXTURE.getClients();
+        List<LogRecord> records = clients.produceRecords(clients.createTopic(topic, 6), 20_000);
+        assertThat(clients.readTopic(topic)).isEqualTo(records);
+    }
+
+    private void waitForLogText(String... texts) {
+        Path file = cluster.getDirectory().getLogFile(broker.id());
+        Polling.waitUntil(
+                StockClients.TIMEOUT, () -> Stream.of(texts).anyMatch(LogFiles.readTail(file, 0, 1_000)::contains));
+        assertThat(LogFiles.readTail(file, 0, 1_000)).containsAnyOf(texts);
+    }
+
+    private Socket connect(int port) throws IOException {
+        sockets.add(new Socket(broker.host(), port));
+        sockets.getLast().setSoTimeout((int) StockClients.TIMEOUT.toMillis());
+        return sockets.getLast();
+    }
+
+    private Socket connectTls(SSLContext context, int port) throws IOException {
+        return context.getSocketFactory().createSocket(connect(port), broker.host(), port, true);
+    }
+
+    private SSLContext createContext(@Nullable Path certificateFile, String authorityName) {
+        Map<String, Object> settings = new HashMap<>(cluster.getClientSettings());
+        settings.put("bootstrap.servers", cluster.getBootstrapServers());
+        settings.put(
+                "ssl.truststore.location",
+                security.getAuthorityFile().resolveSibling(authorityName).toString());
+        settings.compute(
+                "ssl.keystore.location", (_, _) -> certificateFile == null ? null : certificateFile.toString());
+        try (DefaultSslEngineFactory factory = new DefaultSslEngineFactory()) {
+            factory.configure(new AdminClientConfig(settings).values());
+            return factory.sslContext();
+        }
+    }
+
+    /** Sends the peer protocol's handshake, and returns whether the node answers it. */
+    private static boolean isPeerAccepted(Socket socket, int senderId, NodeSpec receiver) throws IOException {
+        try {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(18)
+                            .putInt(PEER_MAGIC)
+                            .putShort((short) 1)
+                            .putShort(Short.MAX_VALUE)
+                            .putShort(getControlIndex())
+                            .putInt(senderId)
+                            .putInt(receiver.id())
+                            .array());
+            return new DataInputStream(socket.getInputStream()).readInt() == PEER_MAGIC;
+        } catch (SocketTimeoutException e) {
+            throw e;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // PeerService defines its ordinals as wire values.
+    private static short getControlIndex() {
+        return (short) PeerService.CONTROL.ordinal();
+    }
+
+    private static boolean isAnswered(Socket socket, AbstractRequest request) {
+        try {
+            socket.getOutputStream().write(encodeFrame(request));
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            input.skipNBytes(input.readInt());
+            return true;
+        } catch (SocketTimeoutException e) {
+            throw new UncheckedIOException(e);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static byte[] encodeFrame(AbstractRequest request) {
+        ByteBuffer frame =
+                request.serializeWithHeader(new RequestHeader(request.apiKey(), request.version(), "test", 1));
+        return ByteBuffer.allocate(Integer.BYTES + frame.remaining())
+                .putInt(frame.remaining())
+                .put(frame)
+                .array();
+    }
+
+    private double fetchConnectionCount() {
+        try (InputStream metrics = URI.create("http://%s:%d/metrics".formatted(broker.host(), broker.metricsPort()))
+                .toURL()
+                .openStream()) {
+            return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("epochlog_client_connections "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                    .findFirst()
+                    .orElseThrow();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Skips a TLS alert. */
+    private static boolean isClosedByNode(Socket socket) {
+        try {
+            return socket.getInputStream().readAllBytes().length < 100;
+        } catch (SocketTimeoutException _) {
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+}
