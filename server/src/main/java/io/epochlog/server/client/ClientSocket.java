@@ -144,8 +144,15 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         int totalBytes = responseBytes;
         ByteBuf output = channel.alloc().directBuffer(totalBytes, totalBytes);
         ByteBuffer target = output.internalNioBuffer(0, totalBytes).slice();
-        for (ResponseFrame response : responses) {
-            response.writeTo(target);
+        try {
+            for (ResponseFrame response : responses) {
+                response.writeTo(target);
+            }
+        } catch (RuntimeException failure) {
+            // Kafka's codec checks fields against the client's version only while it writes, not while it sizes.
+            output.release();
+            owner.rejectSocket(this, "cannot encode a response: " + failure);
+            return;
         }
         Invariants.checkState(!target.hasRemaining(), "responses are shorter than their sizeBytes=%d", totalBytes);
         responses.clear();

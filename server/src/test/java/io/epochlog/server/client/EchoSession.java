@@ -12,6 +12,7 @@ final class EchoSession implements ClientSession {
     static final byte PAUSE = 2;
     static final byte FAIL_DECODING = 3;
     static final byte RECORD = 4;
+    static final byte FAIL_ENCODING = 5;
 
     private final ClientConnection connection;
     private final Consumer<Object> eventHandler;
@@ -37,6 +38,7 @@ final class EchoSession implements ClientSession {
                     eventHandler.accept(connection);
                 };
             case RECORD -> () -> eventHandler.accept("request");
+            case FAIL_ENCODING -> () -> connection.send(new UnencodableFrame());
             default -> throw new IllegalArgumentException("expected");
         };
     }
@@ -49,6 +51,19 @@ final class EchoSession implements ClientSession {
     @Override
     public void handleClose() {
         eventHandler.accept("closed");
+    }
+
+    /** Like a Kafka message with a field that the client's version lacks: it has a size, but cannot be written. */
+    private record UnencodableFrame() implements ResponseFrame {
+        @Override
+        public int getSizeBytes() {
+            return Integer.BYTES;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer target) {
+            throw new UnsupportedOperationException("expected");
+        }
     }
 
     private record Frame(ByteBuffer content) implements ResponseFrame {

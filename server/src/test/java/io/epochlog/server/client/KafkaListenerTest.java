@@ -100,6 +100,17 @@ class KafkaListenerTest {
     }
 
     @Test
+    void closesOnlyTheConnectionWhoseResponseCannotBeEncoded() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket healthy = connect();
+        Socket socket = connect();
+        sendRequest(socket, EchoSession.FAIL_ENCODING);
+
+        assertClosed(socket);
+        assertAnswers(healthy);
+    }
+
+    @Test
     void sendsQueuedResponsesBeforeClosing() throws Exception {
         startListener(ClientLimits.DEFAULTS);
         Socket socket = connect();
