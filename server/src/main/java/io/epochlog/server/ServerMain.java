@@ -4,6 +4,7 @@ import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.monitoring.Logging;
+import io.epochlog.server.monitoring.SwallowedFailureAppender;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ public final class ServerMain {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         try {
             Logging.configureLogging();
+            SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);
             NodeConfig config = NodeConfig.readFile(configFile);
             Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));
             NodeAssembly node = new NodeAssembly(config, ServerMain::haltProcess);

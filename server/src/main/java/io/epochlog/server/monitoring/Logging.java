@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * when its queue is full, because a full pipe or a slow disk must not block the state thread.
  */
 public final class Logging {
+    static final String RAFT_LOGGER = "io.microraft";
+
     private static final int QUEUE_SIZE = 8192;
     private static final List<String> LIBRARY_LOGGERS = List.of("org.apache.kafka", "io.netty");
 
@@ -53,7 +55,7 @@ public final class Logging {
         context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(level);
         Level libraryLevel = level.isGreaterOrEqual(Level.INFO) ? Level.WARN : Level.INFO;
         // MicroRaft warns about every routine election.
-        context.getLogger("io.microraft").setLevel(libraryLevel.equals(Level.WARN) ? Level.ERROR : libraryLevel);
+        context.getLogger(RAFT_LOGGER).setLevel(libraryLevel.equals(Level.WARN) ? Level.ERROR : libraryLevel);
         LIBRARY_LOGGERS.forEach(name -> context.getLogger(name).setLevel(libraryLevel));
     }
 
