@@ -324,13 +324,14 @@ public final class ConsumerActor extends ClientActor {
                 }
                 expectedOffset = BatchHeader.getEndOffset(batches, index);
             }
-            // A forced leader may serve its own committed prefix before any leader has confirmed it here.
+            // A forced leader may serve a prefix that an earlier forced election has voided, before its epoch starts.
             int forcedEpoch = Objects.requireNonNull(
                             broker.node().getController().getImage().findPartition(partitionId))
                     .lastForcedEpoch();
-            boolean confirmed = expectedOffset <= committed.getEndOffset() && forcedEpoch <= committed.getForcedEpoch();
-            if (expectedOffset > highWatermark
-                    || (!confirmed && Math.max(forcedEpoch, committed.getForcedEpoch()) < 0)) {
+            boolean nothingVoided = committed.getForcedEpoch() < 0;
+            boolean confirmed = expectedOffset <= committed.getEndOffset()
+                    && (nothingVoided || forcedEpoch <= committed.getForcedEpoch());
+            if (expectedOffset > highWatermark || (!confirmed && nothingVoided)) {
                 throw committed.createViolation(
                         "P2", "a fetch returned records up to offset=" + expectedOffset + ", above the high watermark");
             }
