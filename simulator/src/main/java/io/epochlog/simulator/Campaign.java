@@ -68,7 +68,7 @@ public final class Campaign {
 
     private void runWorker(Consumer<SeedResult> listener) {
         long seed = nextSeed.getAndIncrement();
-        while (seed <= lastSeed && recordResult(SeedRun.runSeed(seed), listener)) {
+        while (seed <= lastSeed && recordResult(SeedWatchdog.runSeed(seed), listener)) {
             seed = nextSeed.getAndIncrement();
         }
     }

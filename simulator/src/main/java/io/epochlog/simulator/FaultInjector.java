@@ -20,9 +20,12 @@ import java.util.random.RandomGenerator;
 
 /**
  * Draws faults and repairs them after a random time. It stays inside the fault model of docs/guarantees.md: among the
- * brokers, and among the controllers, one disk at a time loses synced data.
+ * brokers, and among the controllers, one disk at a time loses synced data. The exception is {@link #emptyTwoDisks}.
  */
 final class FaultInjector {
+    /** Longer than a restart plus the wait that follows the second credible report. */
+    private static final int SURVIVOR_ISOLATION_MS = 4_000;
+
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final SimulatedNetwork network;
@@ -57,6 +60,12 @@ final class FaultInjector {
         if (!sequences.isEmpty() && random.nextInt(3) > 0) {
             injectFault(sequences.getLast());
             initialSequenceMs = 2_000;
+            scheduleFault(initialSequenceMs, this::scheduleNextFault);
+        } else if (kinds.containsAll(List.of(FaultKind.EMPTIED_DISK, FaultKind.MASS_POWER_LOSS))
+                && sequences.isEmpty()
+                && cluster.isHealthy()) {
+            emptyTwoDisks();
+            initialSequenceMs = SURVIVOR_ISOLATION_MS;
             scheduleFault(initialSequenceMs, this::scheduleNextFault);
         } else {
             scheduleNextFault();
@@ -257,6 +266,25 @@ final class FaultInjector {
     private int findLeaderId(PartitionId partitionId) {
         PartitionState state = cluster.getImage().findPartition(partitionId);
         return state == null || state.leader() == null ? -1 : state.leader().brokerId();
+    }
+
+    /**
+     * R8: all brokers lose power while every replica is in sync, and two return first, with empty disks. Only their lost
+     * credibility makes the election wait for the intact replica. Later disk faults hit one of the two.
+     */
+    private void emptyTwoDisks() {
+        int secondBrokerId = (faultyBrokerId + 1) % cluster.getBrokerIds().size();
+        cluster.getTimeline().recordEvent(null, "emptying brokers " + faultyBrokerId + " and " + secondBrokerId);
+        cluster.getBrokerIds().forEach(brokerId -> simulation.getNode(brokerId).losePower());
+        for (int brokerId : cluster.getBrokerIds()) {
+            if (brokerId == faultyBrokerId || brokerId == secondBrokerId) {
+                simulation.getNode(brokerId).getDisk().wipe();
+                cluster.startNode(brokerId);
+            } else {
+                cluster.listNodeIds().forEach(peerId -> network.partition(brokerId, peerId));
+            }
+        }
+        scheduleFault(SURVIVOR_ISOLATION_MS, network::unblockAllLinks);
     }
 
     private void rollBackDisk(SimulatedNode node) {

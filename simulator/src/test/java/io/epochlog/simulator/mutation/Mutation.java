@@ -40,6 +40,7 @@ enum Mutation {
             })),
     R8_FIRST_REPORT_WINS(Patch.overrideResult("controller.RecoveryElections#handleReport -> isDecidable", true)),
     R8_LONGEST_LOG_WINS(Patch.redirectCall("controller.RecoveryElections#selectHighest -> max", "selectLongest")),
+    R8_LOST_DISK_STAYS_CREDIBLE(Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false)),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
             Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
     DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(
