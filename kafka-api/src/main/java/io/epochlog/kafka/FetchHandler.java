@@ -124,6 +124,8 @@ final class FetchHandler {
         for (PartitionFetch partition : partitions) {
             caughtUp &= partition.isCaughtUp();
             partition.completeResult();
+            FetchResponseData.PartitionData result = partition.getResult();
+            result.setErrorCode(LegacyErrors.adaptFetchCode(result.errorCode(), exchange.getVersion()));
             if (exchange.getVersion() >= FIRST_VERSION_WITH_HINTS) {
                 addLeaderHint(response, partition);
             }

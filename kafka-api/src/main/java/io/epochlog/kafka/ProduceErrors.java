@@ -39,8 +39,17 @@ final class ProduceErrors {
                 new ApiError(Errors.NOT_ENOUGH_REPLICAS, "an earlier batch of this producer must be retried first");
             case STALE_PRODUCER_EPOCH ->
                 new ApiError(Errors.INVALID_PRODUCER_EPOCH, "the partition holds a later epoch of this producer");
+            case TOO_LARGE -> new ApiError(Errors.MESSAGE_TOO_LARGE, "the batch exceeds max.message.bytes");
             case DISK_FULL -> new ApiError(Errors.KAFKA_STORAGE_ERROR, "the leader's disk is nearly full");
         };
+    }
+
+    /** Adds the sizes to the error of {@link AppendResult.Status#TOO_LARGE}. */
+    static ApiError describeOversizedBatch(Topic topic, ByteBuffer batch) {
+        return new ApiError(
+                Errors.MESSAGE_TOO_LARGE,
+                "a batch of size=" + batch.remaining() + " exceeds max.message.bytes="
+                        + topic.config().getMaxMessageBytes());
     }
 
     /** Returns why the topic's settings refuse a well-formed batch, or null. */
@@ -48,12 +57,6 @@ final class ProduceErrors {
         if (topic.isInternal()) {
             return new ApiError(
                     Errors.INVALID_TOPIC_EXCEPTION, "clients cannot write to the internal topic=" + topic.name());
-        }
-        int maxMessageBytes = topic.config().getMaxMessageBytes();
-        if (batch.remaining() > maxMessageBytes) {
-            return new ApiError(
-                    Errors.MESSAGE_TOO_LARGE,
-                    "a batch of size=" + batch.remaining() + " exceeds max.message.bytes=" + maxMessageBytes);
         }
         if (BatchHeader.getProducerId(batch, 0) == BatchHeader.NO_PRODUCER_ID
                 && topic.config().isIdempotenceRequired()) {

@@ -105,8 +105,13 @@ final class ProduceOperation {
                 batch.result()
                         .setBaseOffset(appendResult.baseOffset())
                         .setLogStartOffset(leader.getLog().getLogStartOffset());
+            } else if (appendResult.status() == AppendResult.Status.TOO_LARGE) {
+                ApiError refusal = ProduceErrors.describeOversizedBatch(topic, batch.bytes());
+                logRefusal(exchange, batch, refusal);
+                setError(batch, refusal);
             } else {
                 setError(batch, error);
+                batch.result().setErrorCode(LegacyErrors.adaptProduceCode(error.getCode(), exchange.getVersion()));
             }
             if (appendResult.status() == AppendResult.Status.NOT_LEADER) {
                 addLeaderHint(exchange, topic, batch.result());

@@ -2,7 +2,9 @@ package io.epochlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
 import io.epochlog.replication.AppendResult;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +53,7 @@ class ProduceTest {
     @ParameterizedTest
     @EnumSource(
             value = AppendResult.Status.class,
-            names = {"COMMITTED", "OLD_DUPLICATE", "STALE_PRODUCER_EPOCH"},
+            names = {"COMMITTED", "OLD_DUPLICATE", "STALE_PRODUCER_EPOCH", "TOO_LARGE"},
             mode = EnumSource.Mode.EXCLUDE)
     void mapsTransientStatusToUnchangedRetry(AppendResult.Status status) {
         assertThat(ProduceErrors.convertStatus(status).error()).isIn(RETRIED_UNCHANGED);
@@ -117,6 +119,25 @@ class ProduceTest {
                                 MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])))
                         .baseOffset())
                 .isZero();
+    }
+
+    @Test
+    void acknowledgesRetryAfterSizeLimitWasLowered() {
+        assertThat(client.produceBatch(topic, 0, Requests.createBatch(0, 1, 5_000))
+                        .baseOffset())
+                .isZero();
+        cluster.controller.commitRecords(List.of(new MetadataRecord.PutTopic(
+                topic.id(), topic.name(), new TopicConfig(Map.of("max.message.bytes", "2000")))));
+        cluster.simulation.runForMs(50);
+
+        assertThat(client.produceBatch(topic, 0, Requests.createBatch(0, 1, 5_000))
+                        .baseOffset())
+                .isZero();
+        assertError(
+                cluster.connectClient(2).produceBatch(topic, 0, Requests.createBatch(0, 1, 5_000)),
+                Errors.NOT_LEADER_OR_FOLLOWER);
+        assertError(client.produceBatch(topic, 0, Requests.createBatch(1, 1, 5_000)), Errors.MESSAGE_TOO_LARGE);
+        assertThat(cluster.findLog(topic, 0, 1).getLogEndOffset()).isEqualTo(1);
     }
 
     @Test

@@ -147,6 +147,11 @@ final class AppendQueue {
     }
 
     private void appendBatch(WaitingBatch waiting, int offsetCount) {
+        // P4: checked after deduplication, because the limit can have been lowered since the original was appended.
+        if (waiting.batch().remaining() > leader.getMaxBatchBytes()) {
+            waiting.callback().accept(createRefusal(Status.TOO_LARGE));
+            return;
+        }
         if (context.store().isDiskFull()) {
             waiting.callback().accept(createRefusal(Status.DISK_FULL));
             return;

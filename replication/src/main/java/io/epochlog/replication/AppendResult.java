@@ -18,6 +18,8 @@ public record AppendResult(Status status, long baseOffset) {
         SEQUENCE_GAP,
         /** Refused before appending: the producer has a higher epoch. */
         STALE_PRODUCER_EPOCH,
+        /** Refused before appending: the batch repeats no earlier one, and exceeds the topic's size limit. */
+        TOO_LARGE,
         /** Refused before appending. */
         DISK_FULL
     }

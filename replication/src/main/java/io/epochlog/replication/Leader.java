@@ -185,6 +185,11 @@ final class Leader implements Role, PartitionLeader {
         return throttledBrokerIds.contains(brokerId) && hasEnoughReplicas();
     }
 
+    /** The group coordinator sizes the batches of the internal topic itself. */
+    int getMaxBatchBytes() {
+        return internal ? Integer.MAX_VALUE : config.getMaxMessageBytes();
+    }
+
     boolean isUnderReplicated() {
         return started && isr.isUnderReplicated();
     }
