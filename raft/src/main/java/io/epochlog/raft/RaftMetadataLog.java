@@ -146,12 +146,17 @@ public final class RaftMetadataLog implements MetadataLog {
         };
     }
 
-    private void handleTick() {
+    /** A log without a stored ID passes as any cluster's, so the ID is stored as soon as it is applied. */
+    private void storeClusterIdIfNew() {
         UUID committedId = context.listener().getClusterId();
         if (committedId != null && clusterIdGuard.getClusterId() == null) {
             clusterIdGuard.setClusterId(committedId);
             context.store().persistClusterId(committedId);
         }
+    }
+
+    private void handleTick() {
+        storeClusterIdIfNew();
         if (voter != null) {
             voter.handleTick();
         }
@@ -247,6 +252,7 @@ public final class RaftMetadataLog implements MetadataLog {
         public void handleMessage(int peerId, PeerMessage message) {
             if (voter != null && !clusterIdGuard.isForeignPeer(peerId)) {
                 voter.handleMessage(peerId, message);
+                storeClusterIdIfNew();
             }
         }
 

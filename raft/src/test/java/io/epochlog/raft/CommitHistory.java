@@ -3,12 +3,22 @@ package io.epochlog.raft;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** Checks that all processes apply the same entries, and that each activation commits a prefix of its appends. */
 final class CommitHistory {
     private final TreeMap<Long, Long> stateHashesByIndex = new TreeMap<>(Map.of(0L, 0L));
     private final Map<Integer, Integer> committedCountsByActivation = new HashMap<>();
+    private final UUID clusterId;
     private int activationCount;
+
+    CommitHistory(UUID clusterId) {
+        this.clusterId = clusterId;
+    }
+
+    UUID getClusterId() {
+        return clusterId;
+    }
 
     int registerActivation() {
         return ++activationCount;

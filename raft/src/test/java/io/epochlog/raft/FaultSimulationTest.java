@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,7 @@ class FaultSimulationTest {
 
     @Test
     void detectsConflictingSkippedAndReorderedEntries() {
-        CommitHistory history = new CommitHistory();
+        CommitHistory history = new CommitHistory(new UUID(0, 1));
         history.recordEntry(0, 2, 11, 1, 0);
         assertThatThrownBy(() -> history.recordEntry(0, 2, 12, 2, 0)).hasMessageContaining("conflicting state");
         assertThatThrownBy(() -> history.recordEntry(0, 3, 11, 1, 1)).hasMessageContaining("expected 2");

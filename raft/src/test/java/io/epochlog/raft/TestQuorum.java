@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Simulated voters with the IDs 1 to {@code voterCount}, all checked against one {@link CommitHistory}. */
@@ -16,7 +17,7 @@ final class TestQuorum {
     static final long TIMEOUT_MS = 30_000;
 
     private final Simulation simulation;
-    private final CommitHistory history = new CommitHistory();
+    private final CommitHistory history;
     private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
     private final Map<Integer, TestVoter> voters = new TreeMap<>();
     private final RaftSettings settings;
@@ -30,6 +31,7 @@ final class TestQuorum {
         this.settings = settings;
         this.snapshotBytes = snapshotBytes;
         simulation = new Simulation(seed);
+        history = new CommitHistory(new UUID(0, seed));
         for (int nodeId : IntStream.rangeClosed(1, voterCount).toArray()) {
             moveVoter(nodeId, new Endpoint("controller-" + nodeId, 9093));
             getNode(nodeId).setStopListener(() -> voters.remove(nodeId));

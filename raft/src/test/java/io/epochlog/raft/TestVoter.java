@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -101,6 +102,11 @@ final class TestVoter implements MetadataLog.Listener {
     public void handleDeactivation() {
         assertThat(isActive()).isTrue();
         activationId = 0;
+    }
+
+    @Override
+    public UUID getClusterId() {
+        return appliedIndex > 0 ? history.getClusterId() : null;
     }
 
     private ByteBuffer createSnapshot(long hash) {
