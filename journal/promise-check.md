@@ -94,3 +94,15 @@ producer, but that path answers with a retriable error. The first P5 change only
 client, unlike a stock one, then did not repeat its Metadata request, and two of the seven seeds still failed. With
 that version, the same range at fa1f264 had one failure of this kind (1,160,650). The final version was run on the
 eight P5 seeds and the quick campaign, not on the whole range.
+
+### Independent review of these changes
+
+Four are as strict as before or stricter. The fifth was weaker than necessary, and has been tightened.
+
+| Change | Verdict |
+|---|---|
+| Check when an epoch commits | Stricter: it only adds checks. |
+| Check once more when a broker stops serving | Stricter: the commit that it records must still be durable on two brokers. |
+| Compare epoch histories | Stricter: it covers offsets whose batches the checker never saw. It trusts the product's histories, but batch bytes, which include the epoch, are still compared. |
+| Replace a half-open connection | The 5 s limit is unchanged, and a connection to a paused or isolated broker still costs its timeout. It omits a real client's reconnect backoff, about 50 ms. |
+| A forced leader's fetch is unconfirmed | **Weaker than necessary.** It also exempted the first forced election, before which no prefix is void: such a leader could have served uncommitted or different bytes unnoticed. The exemption now needs an earlier forced election. Seed 1,054,496, the false report, still passes at that commit with the tightened check. |

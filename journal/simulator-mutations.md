@@ -32,9 +32,10 @@ Detections by a promise or progress check. Each column includes the changes to i
 
 - **A lost disk stays credible** (R8) survived 200 seeds. By reasoning, it is equivalent to the product while only one
   disk loses data: every election that it allows still includes an intact member's report, and the highest position
-  wins. It differs with two lost disks, which the simulator does not inject. So the simulator does not test credibility.
+  wins. It differs with two lost disks, which the simulator does not inject. So the simulator did not test credibility,
+  until a sequence with two emptied disks was added ([audit](dependency-audit.md)).
 - **One lookup round, with the leader's prefix check removed too**, was meant to produce differing bytes instead of a
-  stalled follower. It made the leader's send loop spin forever on a cursor past its epoch's end. The simulator has no
+  stalled follower. It made the leader's send loop spin forever on a cursor past its epoch's end. The simulator then had no
   guard against a loop inside one step. With the check in place, the mutation shows as missing progress.
 
 ## Cost

@@ -1,0 +1,65 @@
+# Audit against the dependencies
+
+## Problem
+
+The simulator runs one thread, with its own network, disk and clients. It cannot see a wrong assumption about a library,
+the operating system or a stock client. A reviewer who wrote none of the code read it against those.
+
+| Area | Read against |
+|---|---|
+| Kafka protocol | kafka-clients 4.4.0: the generated response classes of 27 APIs, and the Produce schema |
+| Client reactions | the table of Java's and librdkafka's reactions from the design; librdkafka's source was not read again |
+| MicroRaft | its 0.9 source: every `catch`, every error log, every task that runs another |
+| Netty, JDK, Linux | their documented contracts, from memory; no source |
+
+## Found and fixed
+
+| Defect | Effect | Fix | Test |
+|---|---|---|---|
+| `max.message.bytes` was checked before deduplication | After the limit was lowered, the retry of a stored batch got `MESSAGE_TOO_LARGE`. Clients then renumber, which can duplicate records | The leader checks only batches that it would append | `ProduceTest` |
+| The cluster ID was stored at the heartbeat after it was applied | A controller killed within those 100 ms left a log without an ID. In another cluster, that log won an election and replaced committed metadata | Stored after the message that commits it. One fsync of the window remains | `ClusterIdGuardTest` |
+| MicroRaft logs what its handlers, transport and state machine throw, and continues | A voter with a half-applied change kept voting | An error with an exception on its logger stops the process | `SwallowedFailureAppenderTest` |
+| Kafka's codec checks fields against the version in `write`, but not in `size`, and only `size` was guarded | One response with a field too new for its client would stop the broker. No request that triggers it was found | Only that connection closes | `KafkaListenerTest` |
+| `KAFKA_STORAGE_ERROR` went to Produce v3 and Fetch v4 and v5 | Those clients do not know the code, and do not retry | `NOT_LEADER_OR_FOLLOWER` | `LegacyErrorsTest` |
+| An infinite loop in one simulator step | The campaign hung | A seed fails after two minutes, with its stack trace. `MutationTest` has no such limit | `SeedWatchdogTest` |
+| No seed lost two disks | R8's credibility was untested | Some seeds begin by emptying two disks | `MutationTest` |
+
+Reading `ClusterIdGuard` found nothing. Its defect showed when a new test happened to kill the foreign cluster's
+processes early.
+
+For MicroRaft, calling each task's `doRun` from our executor was the first idea. It misses the tasks that other tasks run
+directly, such as the election after a pre-vote, and the catches around the transport and the state machine. Error
+logs without an exception, such as that of a stale response, stay logs. The whole-cluster simulator does not
+watch this logger; the tests of `raft` do.
+
+## Read without a finding
+
+- **Acknowledging responses with one number (R1, R5).** A response counts once `awaitDurable` returns, after its data was
+  appended. The follower ignores data only for a handle that it has left, and that departure precedes the count in the
+  same or an earlier fetch, so the leader has closed the subscription. A fetch start is credited with the next response,
+  whose fsync covers any truncation or snapshot before it. Both counters belong to one connection.
+- **Produce.** A connection's requests start in order, a partition's queue is first in, first out, and responses leave in
+  order. The batch after a refused one is a gap, with a retriable error. Sequences wrap modulo 2^31.
+- **Offsets (H25).** A load commits an empty write and reads up to it. Replies wait for all earlier records, and
+  OffsetFetch confirms the leadership.
+- **Netty buffers.** Client input is copied and released in `finally`. Each response buffer has one owner, and a closed
+  socket allocates none. Peer messages are views of the read buffer: `raft` copies them, `storage` copies batches and
+  snapshots, metadata is decoded at once, and the simulator overwrites each message after its delivery.
+- **Tail cache.** Only blocks below the checkpointed address are recycled. The WAL thread and checkpoint writers read
+  only above it; timestamp searches copy on the state thread, and snapshots share an array whose elements never change.
+  A frame ends on a block boundary, so no append touches a block that a direct write is reading.
+- **fsync.** A failed sync stops the process, and recovery rewrites the last frame and syncs the directories. Segments are
+  synced through a second descriptor, which is sound because direct writes report their own errors.
+- **Huge pages.** Every slice of a buffer keeps its arena reachable, so the memory is not freed during a write.
+- **A single voter.** MicroRaft runs its own flush task once, at the election, and so commits the empty entry of the term
+  before it is durable. Everything before that entry was synced by recovery, and later entries wait as usual.
+
+## Not changed
+
+- A producer that outlives the deletion and recreation of its topic, or a forced election that removed its batches, has a
+  permanent gap. Its records fail at `delivery.timeout.ms`. Accepting any first sequence instead would bring back H19.
+- With one foreign and one empty controller disk, the empty voter cannot tell which report to believe, and there may be
+  no leader until the foreign disk is removed. Nothing wrong is committed.
+- Each damaged partition still costs an incarnation. Finding all damage before registering means reading the whole disk
+  while the broker is out of service.
+- The cold start of a one-core controller was not examined.
