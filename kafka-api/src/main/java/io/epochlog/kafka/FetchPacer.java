@@ -11,7 +11,8 @@ final class FetchPacer {
     /** About this many partitions in a request cost as much as its socket calls. */
     private static final int PARTITIONS_PER_REQUEST = 32;
 
-    private static final double UNPACED_FRACTION = 0.25;
+    /** By default 6,000 responses a second: a quiet broker, with 2,000 records a second and three groups, is not paced. */
+    private static final double UNPACED_FRACTION = 1.0 / 3;
 
     /** A window in which this share of the requests waited this long raises the interval; any other lowers it by 1 ms. */
     private static final double SATURATED_FRACTION = 0.15;
