@@ -77,11 +77,6 @@ public final class StorageBenchmark implements StorageListener, Metrics {
     }
 
     @Override
-    public void handleDurablePosition(PartitionLog log) {
-        log.advanceHighWatermark(log.getDurablePosition().offset());
-    }
-
-    @Override
     public void handleDamage() {
         throw new IllegalStateException("damage: " + store.getDiskReport());
     }
@@ -114,6 +109,8 @@ public final class StorageBenchmark implements StorageListener, Metrics {
         store.setListener(this);
         for (int index = 0; index < partitionCount; index++) {
             logs[index] = store.getOrCreateLog(new PartitionId(new UUID(1, 1), index));
+            PartitionLog log = logs[index];
+            log.setDurabilityListener(() -> log.advanceHighWatermark(log.getDurablePosition().offset()));
             for (int count = 0; count < EPOCH_COUNT; count++) {
                 logs[index].startEpoch(logs[index].getEndPosition().epoch() + 1);
             }

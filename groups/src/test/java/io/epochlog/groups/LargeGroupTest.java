@@ -47,7 +47,8 @@ class LargeGroupTest {
         measurePhase("commits and heartbeats", () -> {
             group.members.forEach(member -> fixture.simulation.scheduleMs(
                     fixture.simulation.getRandom().nextInt(5_000), () -> member.commitEveryMs(5_000)));
-            fixture.simulation.runForMs(5_000L * COMMIT_COUNT + 1_000);
+            // A member's interval begins with the response to its previous commit.
+            fixture.simulation.runForMs(5_000L * COMMIT_COUNT * 31 / 30);
         });
         assertThat(group.commitCount).isGreaterThanOrEqualTo((long) COMMIT_COUNT * MEMBER_COUNT);
 

@@ -3,6 +3,7 @@ package io.epochlog.kafka;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -32,17 +33,30 @@ final class MetadataHandler {
 
     private final BrokerContext context;
     private final TopicMetadataCache cache = new TopicMetadataCache();
+    private final MetadataThrottle throttle;
+    private final Metrics.Counter responseCounter;
+    private final Metrics.Counter byteCounter;
 
     MetadataHandler(BrokerContext context) {
         this.context = context;
+        throttle = new MetadataThrottle(context.getLoop());
+        Metrics metrics = context.runtime().metrics();
+        responseCounter = metrics.createCounter("kafka_metadata_responses_total", "Metadata responses.");
+        byteCounter = metrics.createCounter("kafka_metadata_bytes_total", "Bytes of Metadata responses.");
         context.controller().addMetadataListener(cache::handleMetadataUpdate);
     }
 
     void handleMetadata(Exchange exchange, MetadataRequestData request) {
         boolean allTopics = request.topics() == null
                 || (exchange.getVersion() == 0 && request.topics().isEmpty());
-        Consumer<Boolean> responder =
-                imageCurrent -> sendMetadata(exchange, allTopics ? null : request.topics(), imageCurrent);
+        Consumer<Boolean> responder = imageCurrent -> throttle.submitSender(() -> {
+            sendMetadata(exchange, allTopics ? null : request.topics(), imageCurrent);
+            ResponseFrame response = exchange.getResponse();
+            int sizeBytes = response == null ? 0 : response.getSizeBytes();
+            responseCounter.increment();
+            byteCounter.add(sizeBytes);
+            return sizeBytes;
+        });
         MetadataImage image = context.getImage();
         if (allTopics
                 || request.topics().stream()
