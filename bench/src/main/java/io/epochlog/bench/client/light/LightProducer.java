@@ -53,8 +53,11 @@ final class LightProducer implements LightClient {
     private final int maxRequestSize;
     private final int maxInFlightCount;
     private final @Nullable BatchQueue[] queues;
-    /** The queues that may have a batch to send; a poll's work depends only on these. */
-    private final Set<BatchQueue> pendingQueues = new LinkedHashSet<>();
+    /**
+     * The queues that may have a batch to send, by leader ID, so that a poll skips a busy broker's backlog. An entry under
+     * a former leader is dropped when it is next seen.
+     */
+    private final Map<Integer, Set<BatchQueue>> pendingQueuesByLeader = new LinkedHashMap<>();
 
     private long freeBufferSize;
     private @Nullable InitProducerIdResponseData producerId;
@@ -130,7 +133,7 @@ final class LightProducer implements LightClient {
             RecordIdentity identity = task.takeNext();
             BatchQueue queue = getQueue(context.workload().topology().getIndexInTopic(identity.partitionIndex()));
             freeBufferSize -= queue.append(identity, batchSize);
-            pendingQueues.add(queue);
+            markPending(queue);
         }
         if (freeBufferSize > 0 && task.getNextTimeUs() != ProducerSchedule.FINISHED) {
             network.schedulePoll(ClientNetwork.getTimeUs()
@@ -138,18 +141,41 @@ final class LightProducer implements LightClient {
         }
     }
 
-    private void sendReadyBatches(InitProducerIdResponseData producer) {
-        for (BrokerConnection ready = findReadyConnection(); ready != null; ready = findReadyConnection()) {
-            sendRequest(ready, producer);
+    private void markPending(BatchQueue queue) {
+        if (queue.findNextBatch() != null) {
+            pendingQueuesByLeader
+                    .computeIfAbsent(queue.getLeader().getNodeId(), _ -> new LinkedHashSet<>())
+                    .add(queue);
         }
     }
 
-    private @Nullable BrokerConnection findReadyConnection() {
+    private void sendReadyBatches(InitProducerIdResponseData producer) {
+        // A send that fails at once marks its queues as pending again, hence the copy.
+        for (Map.Entry<Integer, Set<BatchQueue>> entry : new ArrayList<>(pendingQueuesByLeader.entrySet())) {
+            BrokerConnection connection = network.findConnection(entry.getKey());
+            Set<BatchQueue> pendingQueues = entry.getValue();
+            while ((connection == null || connection.getInFlightCount() < maxInFlightCount)
+                    && hasReadyBatch(entry.getKey(), pendingQueues)) {
+                if (connection == null) {
+                    metadata.requestUpdate();
+                }
+                if (connection == null || !connection.ensureReady()) {
+                    break;
+                }
+                sendRequest(connection, pendingQueues, producer);
+            }
+            if (pendingQueues.isEmpty()) {
+                pendingQueuesByLeader.remove(entry.getKey(), pendingQueues);
+            }
+        }
+    }
+
+    private boolean hasReadyBatch(int leaderId, Set<BatchQueue> pendingQueues) {
         long nowUs = ClientNetwork.getTimeUs();
         long nextReadyTimeUs = ClientNetwork.NEVER;
         for (Iterator<BatchQueue> iterator = pendingQueues.iterator(); iterator.hasNext(); ) {
             BatchQueue queue = iterator.next();
-            ProducerBatch batch = queue.findNextBatch();
+            ProducerBatch batch = queue.getLeader().getNodeId() == leaderId ? queue.findNextBatch() : null;
             if (batch == null) {
                 iterator.remove();
                 continue;
@@ -157,20 +183,17 @@ final class LightProducer implements LightClient {
             boolean skipsLinger = freeBufferSize <= 0 || queue.isFull(batch, batchSize);
             long readyTimeUs = batch.getReadyTimeUs(
                     skipsLinger ? 0 : lingerUs, queue.getLeader().getEpoch());
-            if (readyTimeUs > nowUs) {
-                nextReadyTimeUs = Math.min(nextReadyTimeUs, readyTimeUs);
-                continue;
+            if (readyTimeUs <= nowUs) {
+                return true;
             }
-            BrokerConnection connection = metadata.findLeaderConnection(queue.getLeader());
-            if (connection != null && connection.ensureReady() && connection.getInFlightCount() < maxInFlightCount) {
-                return connection;
-            }
+            nextReadyTimeUs = Math.min(nextReadyTimeUs, readyTimeUs);
         }
         network.schedulePoll(nextReadyTimeUs);
-        return null;
+        return false;
     }
 
-    private void sendRequest(BrokerConnection connection, InitProducerIdResponseData producer) {
+    private void sendRequest(
+            BrokerConnection connection, Set<BatchQueue> pendingQueues, InitProducerIdResponseData producer) {
         long nowUs = ClientNetwork.getTimeUs();
         Map<Integer, Attempt> attempts = new LinkedHashMap<>();
         List<ProduceRequestData.PartitionProduceData> partitions = new ArrayList<>();
@@ -242,7 +265,7 @@ final class LightProducer implements LightClient {
                         response.baseOffset() < 0 ? response.baseOffset() : response.baseOffset() + index);
             }
             attempt.queue().remove(attempt.batch());
-            pendingQueues.add(attempt.queue());
+            markPending(attempt.queue());
             freeBufferSize += attempt.batch().getCapacity();
             return;
         }
@@ -262,7 +285,7 @@ final class LightProducer implements LightClient {
 
     private void scheduleRetry(Attempt attempt) {
         attempt.batch().scheduleRetry(network.computeRetryTimeUs(attempt.batch().getAttemptCount() - 1));
-        pendingQueues.add(attempt.queue());
+        markPending(attempt.queue());
     }
 
     private BatchQueue getQueue(int partition) {
@@ -282,6 +305,7 @@ final class LightProducer implements LightClient {
                 int previousEpoch = queue.getLeader().getEpoch();
                 metadata.getSnapshot().updateLeader(task.getTopicIndex(), queue.getPartition(), queue.getLeader());
                 hasChanged |= queue.getLeader().getEpoch() != previousEpoch;
+                markPending(queue);
             }
         }
         return hasChanged;
