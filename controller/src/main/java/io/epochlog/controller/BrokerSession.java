@@ -78,17 +78,19 @@ final class BrokerSession {
         connection.send(ControllerMessage.CODEC.encode(message));
     }
 
-    /** Sends the deltas that the broker may lack. If they are too many, its metadata source supplies them. */
-    void pushDeltas() {
+    /** Sends the deltas that the broker may lack. If they are too many, its metadata source supplies them. Returns their size. */
+    long pushDeltas() {
         if (identity == null || pushedIndex == 0 || pushedBytes >= MAX_PUSH_BYTES_PER_HEARTBEAT) {
-            return;
+            return 0;
         }
+        long previousBytes = pushedBytes;
         List<ControllerMessage.Delta> deltas = deltaLog.listDeltasAfter(pushedIndex);
         if (!deltas.isEmpty()) {
             pushedIndex = deltas.getLast().index();
             deltas.forEach(delta -> pushedBytes += delta.records().remaining());
             sendMessage(new ControllerMessage.Deltas(deltas));
         }
+        return pushedBytes - previousBytes;
     }
 
     /** Refuses a broker of another cluster, and does not serve one that has seen newer metadata (R13). */

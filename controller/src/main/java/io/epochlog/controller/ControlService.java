@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The CONTROL connections of brokers, which stay open while the controller is a standby. Confined to the state thread. */
 final class ControlService {
     private static final int IDLE_SESSION_TIMEOUTS = 10;
+    private static final int MAX_PUSH_BYTES_PER_DELTA = 4 << 20;
 
     private final ControllerSettings settings;
     private final DeltaLog deltaLog;
@@ -66,6 +67,10 @@ final class ControlService {
                 affectedIds.add(put.broker().identity().brokerId());
             }
         }
+        // A large topic's creation affects every broker. Pushing it would delay Raft's heartbeats; standbys deliver it.
+        if ((long) affectedIds.size() * deltaLog.getLatestDeltaBytes() > MAX_PUSH_BYTES_PER_DELTA) {
+            return;
+        }
         pushDeltas(affectedIds::contains);
         if (links.size() <= settings.distribution().directPushLimit()) {
             pushDeltas(_ -> true);
@@ -73,9 +78,12 @@ final class ControlService {
     }
 
     private void pushDeltas(IntPredicate isRecipient) {
+        long pushedBytes = 0;
         for (Link link : links) {
-            if (link.session != null && isRecipient.test(link.connection.getRemoteNodeId())) {
-                link.session.pushDeltas();
+            if (link.session != null
+                    && pushedBytes < MAX_PUSH_BYTES_PER_DELTA
+                    && isRecipient.test(link.connection.getRemoteNodeId())) {
+                pushedBytes += link.session.pushDeltas();
             }
         }
     }

@@ -54,7 +54,7 @@ public final class ControllerNode {
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
         controlService = new ControlService(settings, deltaLog);
         metadataService = new MetadataService(
-                runtime.metrics(),
+                runtime,
                 this::getImage,
                 this::isCaughtUp,
                 deltaLog,

@@ -22,7 +22,7 @@ final class DeltaLog {
     }
 
     void appendDelta(long previousIndex, long index, List<MetadataRecord> records) {
-        ByteBuffer bytes = RecordList.CODEC.encode(new RecordList(records));
+        ByteBuffer bytes = new RecordList(records).encodePayload();
         deltasByPreviousIndex.put(previousIndex, new ControllerMessage.Delta(previousIndex, index, bytes));
         totalBytes += bytes.remaining();
         while (totalBytes > retainedBytes && deltasByPreviousIndex.size() > 1) {
@@ -34,6 +34,10 @@ final class DeltaLog {
     void clearDeltas() {
         deltasByPreviousIndex.clear();
         totalBytes = 0;
+    }
+
+    int getLatestDeltaBytes() {
+        return deltasByPreviousIndex.lastEntry().getValue().records().remaining();
     }
 
     boolean hasDeltaAfter(long imageIndex) {

@@ -1,5 +1,9 @@
 package io.epochlog.controller;
 
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.RecordList;
@@ -24,26 +28,35 @@ import org.jspecify.annotations.Nullable;
  * the state thread. Each broker has one connection with at most one message in flight.
  */
 final class MetadataService {
+    /** After this many bytes, sending pauses so that other events, such as Raft's heartbeats, get their turn. */
+    private static final int BYTES_PER_TURN = 1 << 20;
+
+    private static final long PAUSE_MS = 1;
+
+    private final EventLoop loop;
     private final Supplier<MetadataImage> committedImage;
     private final BooleanSupplier isCaughtUp;
     private final DeltaLog deltaLog;
     private final int chunkRecordCount;
     private final Metrics.Counter snapshotCounter;
     private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
+    private final SequencedSet<Subscriber> queuedSubscribers = new LinkedHashSet<>();
     private @Nullable Snapshot cachedSnapshot;
+    private long turnBytes;
 
     MetadataService(
-            Metrics metrics,
+            NodeRuntime runtime,
             Supplier<MetadataImage> committedImage,
             BooleanSupplier isCaughtUp,
             DeltaLog deltaLog,
             int chunkRecordCount) {
+        loop = runtime.loop();
         this.committedImage = committedImage;
         this.isCaughtUp = isCaughtUp;
         this.deltaLog = deltaLog;
         this.chunkRecordCount = chunkRecordCount;
         snapshotCounter =
-                metrics.createCounter("controller_metadata_snapshots_total", "Metadata snapshots sent to brokers.");
+                runtime.metrics().createCounter("controller_metadata_snapshots_total", "Metadata snapshots sent to brokers.");
     }
 
     PeerListener acceptConnection(PeerConnection connection) {
@@ -59,6 +72,21 @@ final class MetadataService {
         subscribers.values().forEach(Subscriber::answerFetch);
         if (cachedSnapshot != null && !isUsable(cachedSnapshot)) {
             cachedSnapshot = null;
+        }
+    }
+
+    private void sendMessage(PeerConnection connection, ByteBuffer message) {
+        turnBytes += message.remaining();
+        connection.send(message);
+        if (turnBytes >= BYTES_PER_TURN) {
+            loop.scheduleMs(PAUSE_MS, this::startTurn);
+        }
+    }
+
+    private void startTurn() {
+        turnBytes = 0;
+        while (turnBytes < BYTES_PER_TURN && !queuedSubscribers.isEmpty()) {
+            queuedSubscribers.removeFirst().answerFetch();
         }
     }
 
@@ -101,6 +129,7 @@ final class MetadataService {
 
         @Override
         public void handleClose(CloseReason reason) {
+            queuedSubscribers.remove(this);
             subscribers.remove(connection.getRemoteNodeId(), this);
         }
 
@@ -112,9 +141,13 @@ final class MetadataService {
                     || (snapshot == null && fetch.imageIndex() >= image.getIndex())) {
                 return;
             }
+            if (turnBytes >= BYTES_PER_TURN) {
+                queuedSubscribers.add(this);
+                return;
+            }
             waitingFetch = null;
             if (snapshot == null && fetch.imageIndex() > 0 && deltaLog.hasDeltaAfter(fetch.imageIndex())) {
-                connection.send(ControllerMessage.CODEC.encode(
+                sendMessage(connection, ControllerMessage.CODEC.encode(
                         new ControllerMessage.Deltas(deltaLog.listDeltasAfter(fetch.imageIndex()))));
                 return;
             }
@@ -123,7 +156,7 @@ final class MetadataService {
                 nextChunkIndex = 0;
                 snapshotCounter.increment();
             }
-            connection.send(snapshot.getChunk(nextChunkIndex++));
+            sendMessage(connection, snapshot.getChunk(nextChunkIndex++));
             if (nextChunkIndex == snapshot.chunkCount) {
                 snapshot = null;
             }
@@ -149,7 +182,7 @@ final class MetadataService {
                 RecordList chunk =
                         new RecordList(records.subList(start, Math.min(records.size(), start + chunkRecordCount)));
                 encodedChunks.add(ControllerMessage.CODEC.encode(new ControllerMessage.SnapshotChunk(
-                        imageIndex, chunkIndex, chunkCount, chunk.encodeCompressed())));
+                        imageIndex, chunkIndex, chunkCount, chunk.encodePayload())));
                 if (encodedChunks.size() == chunkCount) {
                     records = List.of();
                 }

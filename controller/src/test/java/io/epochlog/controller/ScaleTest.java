@@ -63,7 +63,7 @@ class ScaleTest {
                 () -> records.stream()
                         .gather(Gatherers.windowFixed(
                                 ControllerSettings.DEFAULTS.distribution().snapshotChunkRecords()))
-                        .map(chunk -> new RecordList(chunk).encodeCompressed())
+                        .map(chunk -> new RecordList(chunk).encodePayload())
                         .toList());
         int chunkBytes = chunks.stream().mapToInt(ByteBuffer::remaining).sum();
         System.out.println("the brokers' snapshot: " + chunkBytes + " bytes");
@@ -72,7 +72,7 @@ class ScaleTest {
             MetadataImage partialImage = MetadataImage.EMPTY;
             for (ByteBuffer chunk : chunks) {
                 partialImage = partialImage.applyRecords(
-                        1, RecordList.decodeCompressed(chunk).records());
+                        1, RecordList.decodePayload(chunk).records());
             }
             return partialImage;
         });

@@ -122,7 +122,7 @@ final class MetadataFetcher implements PeerListener {
                     + ", expected chunkIndex=" + nextChunkIndex);
         }
         partialSnapshot = partialSnapshot.applyRecords(
-                chunk.imageIndex(), RecordList.decodeCompressed(chunk.records()).records());
+                chunk.imageIndex(), RecordList.decodePayload(chunk.records()).records());
         if (++nextChunkIndex == chunk.chunkCount()) {
             MetadataImage snapshot = partialSnapshot;
             resetSnapshot();

@@ -43,7 +43,7 @@ final class MetadataReplica {
         for (ControllerMessage.Delta delta : deltas) {
             if (delta.previousIndex() == image.getIndex() && delta.index() > image.getIndex()) {
                 List<MetadataRecord> deltaRecords =
-                        RecordList.CODEC.decode(delta.records()).records();
+                        RecordList.decodePayload(delta.records()).records();
                 image = image.applyRecords(delta.index(), deltaRecords);
                 records.addAll(deltaRecords);
             }

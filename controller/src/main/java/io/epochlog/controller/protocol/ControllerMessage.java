@@ -52,7 +52,7 @@ public sealed interface ControllerMessage {
     @WireTag(6)
     record Deltas(List<Delta> deltas) implements ControllerMessage {}
 
-    /** A part of the records that rebuild the image at {@code imageIndex}, as a compressed {@link RecordList}. */
+    /** A part of the records that rebuild the image at {@code imageIndex}, as a {@link RecordList}'s payload. */
     @WireTag(7)
     record SnapshotChunk(long imageIndex, int chunkIndex, int chunkCount, ByteBuffer records)
             implements ControllerMessage {}

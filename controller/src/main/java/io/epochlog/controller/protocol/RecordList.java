@@ -1,5 +1,6 @@
 package io.epochlog.controller.protocol;
 
+import java.util.zip.Deflater;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -16,28 +17,42 @@ import java.util.zip.InflaterInputStream;
 public record RecordList(List<MetadataRecord> records) {
     public static final Codec<RecordList> CODEC = Codec.deriveFrom(RecordList.class);
 
-    private static final int MAX_INFLATED_BYTES = 64 << 20;
+    /** Below this size, compression costs more time than it saves. */
+    private static final int MIN_COMPRESSED_BYTES = 8 << 10;
 
-    /** Encodes and compresses a snapshot chunk. Its records repeat a topic ID and a few brokers. */
-    public ByteBuffer encodeCompressed() {
+    private static final int MAX_INFLATED_BYTES = 64 << 20;
+    private static final Codec<Payload> PAYLOAD_CODEC = Codec.deriveFrom(Payload.class);
+
+    /** An encoded list, compressed if it is large: its records repeat a topic ID and a few brokers. */
+    public record Payload(boolean compressed, ByteBuffer bytes) {}
+
+    public ByteBuffer encodePayload() {
         ByteBuffer encoded = CODEC.encode(this);
+        if (encoded.remaining() < MIN_COMPRESSED_BYTES) {
+            return PAYLOAD_CODEC.encode(new Payload(false, encoded));
+        }
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-        try (DeflaterOutputStream stream = new DeflaterOutputStream(compressed)) {
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+                DeflaterOutputStream stream = new DeflaterOutputStream(compressed, deflater, MIN_COMPRESSED_BYTES)) {
             stream.write(encoded.array(), encoded.arrayOffset(), encoded.remaining());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return ByteBuffer.wrap(compressed.toByteArray());
+        return PAYLOAD_CODEC.encode(new Payload(true, ByteBuffer.wrap(compressed.toByteArray())));
     }
 
-    /** Decodes the result of {@link #encodeCompressed}, or throws {@link MalformedDataException}. */
-    public static RecordList decodeCompressed(ByteBuffer bytes) {
-        byte[] compressed = new byte[bytes.remaining()];
-        bytes.get(bytes.position(), compressed);
+    /** Decodes the result of {@link #encodePayload}, or throws {@link MalformedDataException}. */
+    public static RecordList decodePayload(ByteBuffer bytes) {
+        Payload payload = PAYLOAD_CODEC.decode(bytes);
+        if (!payload.compressed()) {
+            return CODEC.decode(payload.bytes());
+        }
+        byte[] compressed = new byte[payload.bytes().remaining()];
+        payload.bytes().get(compressed);
         try (InflaterInputStream stream = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
             return CODEC.decode(ByteBuffer.wrap(stream.readNBytes(MAX_INFLATED_BYTES)));
         } catch (IOException e) {
-            throw new MalformedDataException("invalid compressed snapshot chunk: " + e.getMessage(), e);
+            throw new MalformedDataException("invalid compressed metadata records: " + e.getMessage(), e);
         }
     }
 }
