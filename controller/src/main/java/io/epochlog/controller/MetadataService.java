@@ -1,23 +1,23 @@
 package io.epochlog.controller;
 
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import io.epochlog.runtime.NodeRuntime;
-import io.epochlog.runtime.EventLoop;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -55,8 +55,8 @@ final class MetadataService {
         this.isCaughtUp = isCaughtUp;
         this.deltaLog = deltaLog;
         this.chunkRecordCount = chunkRecordCount;
-        snapshotCounter =
-                runtime.metrics().createCounter("controller_metadata_snapshots_total", "Metadata snapshots sent to brokers.");
+        snapshotCounter = runtime.metrics()
+                .createCounter("controller_metadata_snapshots_total", "Metadata snapshots sent to brokers.");
     }
 
     PeerListener acceptConnection(PeerConnection connection) {
@@ -147,8 +147,10 @@ final class MetadataService {
             }
             waitingFetch = null;
             if (snapshot == null && fetch.imageIndex() > 0 && deltaLog.hasDeltaAfter(fetch.imageIndex())) {
-                sendMessage(connection, ControllerMessage.CODEC.encode(
-                        new ControllerMessage.Deltas(deltaLog.listDeltasAfter(fetch.imageIndex()))));
+                sendMessage(
+                        connection,
+                        ControllerMessage.CODEC.encode(
+                                new ControllerMessage.Deltas(deltaLog.listDeltasAfter(fetch.imageIndex()))));
                 return;
             }
             if (snapshot == null) {

@@ -44,9 +44,7 @@ class MessageFuzzTest {
         ByteBuffer records =
                 RecordList.CODEC.encode(new RecordList(cluster.getImage().toRecords()));
         checkParser(List.of(records), RecordList.CODEC::decode);
-        checkParser(
-                List.of(new RecordList(cluster.getImage().toRecords()).encodePayload()),
-                RecordList::decodePayload);
+        checkParser(List.of(new RecordList(cluster.getImage().toRecords()).encodePayload()), RecordList::decodePayload);
         checkParser(
                 listBrokerMessages().stream().map(BrokerMessage.CODEC::encode).toList(), BrokerMessage.CODEC::decode);
         List<ControllerMessage> controllerMessages = List.of(

@@ -1,6 +1,5 @@
 package io.epochlog.controller.protocol;
 
-import java.util.zip.Deflater;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
