@@ -94,6 +94,9 @@ public final class StorageBenchmark implements StorageListener, Metrics {
     @Override
     public void registerGauge(String name, String help, LongSupplier value) {}
 
+    @Override
+    public void registerGaugeFamily(GaugeFamily family) {}
+
     private void startRun(Path directory, int seconds) {
         long openNanos = System.nanoTime();
         try {
