@@ -31,7 +31,7 @@ class NodeConfigTest {
 
     @Test
     void exportsNoNamesByDefaultIfClientsAuthenticate() throws IOException {
-        String securedBroker = BROKER + "client.sasl.mechanisms=SCRAM-SHA-256\n";
+        String securedBroker = BROKER + "client.sasl.mechanisms=SCRAM-SHA-256\nallow.unauthenticated=true\n";
 
         assertThat(readConfig(BROKER).getMaxSeriesCount()).isEqualTo(50_000);
         assertThat(readConfig(securedBroker).getMaxSeriesCount()).isZero();
