@@ -1,6 +1,7 @@
 import com.sun.management.OperatingSystemMXBean;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.server.disk.FileDisk;
