@@ -91,6 +91,7 @@ class TopicMetadataCacheTest {
                         List.of(member, new BrokerIncarnation(brokerId + 1, 1)),
                         null,
                         -1,
-                        -1));
+                        -1,
+                        0));
     }
 }
