@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 public final class Campaign {
     static final String CONSUMER_DIVERGENCES = "consumer_divergences_total";
 
-    /** From this many seeds on, a campaign that misses a rare branch fails. */
-    public static final long MIN_SEEDS_FOR_COVERAGE = 500;
+    /** From this many seeds on, a campaign that misses a rare branch fails. The rarest takes about 500 seeds. */
+    public static final long MIN_SEEDS_FOR_COVERAGE = 2_000;
 
     private static final List<String> RARE_BRANCHES = List.of(
             "truncations_total",
