@@ -10,6 +10,8 @@ final class FollowerProgress {
     /** A follower that makes the log end durable within this time keeps up. */
     private static final long KEEPING_UP_MS = 250;
 
+    private static final int BACKPRESSURE_TIMEOUT_FACTOR = 3;
+
     private final BrokerIncarnation identity;
     private @Nullable Subscription subscription;
     private long detachedContactMs;
@@ -105,8 +107,14 @@ final class FollowerProgress {
                         : subscription.getSession().getLastContactMs());
     }
 
-    long getLagMs(long nowMs) {
-        return lagTarget == null ? 0 : nowMs - lagTargetMs;
+    /**
+     * Returns whether the follower is silent or too far behind. One that promptly syncs what it receives is only limiting
+     * the rate, as under overload, and gets longer: without it the leader would accept still more.
+     */
+    boolean isStalled(long nowMs, long timeoutMs) {
+        long lagMs = lagTarget == null ? 0 : nowMs - lagTargetMs;
+        boolean syncing = subscription != null && subscription.getSession().getUnacknowledgedMs(nowMs) <= timeoutMs / 2;
+        return getSilenceMs(nowMs) > timeoutMs || lagMs > (syncing ? BACKPRESSURE_TIMEOUT_FACTOR * timeoutMs : timeoutMs);
     }
 
     /** Keeps a follower that stalled as a member out of the ISR for a while, because each stall delays commits. */

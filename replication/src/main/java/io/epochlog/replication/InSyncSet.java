@@ -190,8 +190,7 @@ final class InSyncSet {
     }
 
     private void reviewHealth(FollowerProgress follower, long nowMs) {
-        long timeoutMs = context.settings().stallTimeoutMs();
-        boolean stalled = follower.getSilenceMs(nowMs) > timeoutMs || follower.getLagMs(nowMs) > timeoutMs;
+        boolean stalled = follower.isStalled(nowMs, context.settings().stallTimeoutMs());
         follower.healthy = !stalled && context.controller().getImage().isLive(follower.getIdentity());
         if (stalled && follower.isRequired()) {
             follower.delayRejoin(nowMs + REJOIN_DELAY_MS);

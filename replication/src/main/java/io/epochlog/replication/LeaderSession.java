@@ -50,6 +50,9 @@ final class LeaderSession {
     private long lastContactMs;
     private long lastSendMs;
 
+    /** When {@link #sendResponse} last ran, at most a tick ago. */
+    private long lastTurnMs;
+
     private LeaderSession(LeaderSet leaderSet, PeerConnection connection, BrokerIncarnation follower) {
         this.leaderSet = leaderSet;
         this.connection = connection;
@@ -57,6 +60,7 @@ final class LeaderSession {
         context = leaderSet.getContext();
         scheduler = new SendScheduler(leaderSet);
         lastContactMs = context.clock().getActiveMs();
+        lastTurnMs = lastContactMs;
     }
 
     BrokerIncarnation getFollower() {
@@ -69,6 +73,11 @@ final class LeaderSession {
 
     long getLastContactMs() {
         return lastContactMs;
+    }
+
+    /** Returns how long the oldest entry that was sent has been waiting to become durable on the follower. */
+    long getUnacknowledgedMs(long nowMs) {
+        return sentPositions.isEmpty() ? 0 : nowMs - sentPositions.getFirst().sentMs();
     }
 
     int getWaitingLookupCount() {
@@ -85,7 +94,7 @@ final class LeaderSession {
 
     /** Notes that the follower holds {@code position} once the next response is durable there. */
     void recordSentPosition(Subscription subscription, LogPosition position) {
-        sentPositions.add(new SentPosition(sentResponseCount + 1, subscription, position));
+        sentPositions.add(new SentPosition(sentResponseCount + 1, lastTurnMs, subscription, position));
     }
 
     /** Runs {@code onAnswer} once the follower has answered a message that is sent after this call. */
@@ -103,6 +112,7 @@ final class LeaderSession {
 
     /** Sends what is due, if anything. */
     void sendResponse() {
+        lastTurnMs = context.clock().getActiveMs();
         List<LeaderMessage.PartitionData> partitions = scheduler.collectData();
         if (partitions.isEmpty() && !responseDue) {
             return;
@@ -127,7 +137,7 @@ final class LeaderSession {
         sentResponseCount++;
         unsentAnswers = new ArrayList<>();
         responseDue = false;
-        lastSendMs = context.clock().getActiveMs();
+        lastSendMs = lastTurnMs;
     }
 
     /** R11. */
@@ -246,7 +256,7 @@ final class LeaderSession {
         leaderSet.requestSend();
     }
 
-    private record SentPosition(long responseNumber, Subscription subscription, LogPosition position) {}
+    private record SentPosition(long responseNumber, long sentMs, Subscription subscription, LogPosition position) {}
 
     private record PendingProbe(long sequence, Runnable onAnswer) {}
 

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
+    private static final int CHUNKS_PER_LOG = 2;
+    private static final long MIN_INTERVAL_BYTES = 64 << 20;
+
     private final StoreContext context;
     private final StoreState state;
     private final TailCache cache;
@@ -64,7 +67,7 @@ final class Checkpointer {
 
     void startCheckpointIfDue() {
         if (running
-                || (!cleanupDue && getUncheckpointedBytes() < context.settings().checkpointIntervalBytes())) {
+                || (!cleanupDue && getUncheckpointedBytes() < computeIntervalBytes())) {
             return;
         }
         running = true;
@@ -76,6 +79,13 @@ final class Checkpointer {
         long startNanos = context.loop().getMonotonicNanos();
         CheckpointJob job = new CheckpointJob(context, checkpoint, state, cache.getView());
         wal.markBoundary(walCursor -> runPhase(job::writeLogs, () -> syncAndCommit(job, walCursor, startNanos)));
+    }
+
+    /** A long interval only amortizes the cost per log. With few active logs, a short one leaves the cache more room. */
+    private long computeIntervalBytes() {
+        long maxBytes = context.settings().checkpointIntervalBytes();
+        long amortizingBytes = (long) state.getDirtyLogCount() * CHUNKS_PER_LOG * context.settings().chunkBytes();
+        return Math.clamp(amortizingBytes, Math.min(maxBytes, MIN_INTERVAL_BYTES), maxBytes);
     }
 
     private void syncAndCommit(CheckpointJob job, WalCursor walCursor, long startNanos) {

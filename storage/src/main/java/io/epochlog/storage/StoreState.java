@@ -132,4 +132,8 @@ final class StoreState {
             }
         }
     }
+
+    int getDirtyLogCount() {
+        return dirtyLogs.size();
+    }
 }

@@ -1,0 +1,52 @@
+package io.epochlog.simulator.scenario;
+
+import io.epochlog.replication.protocol.FollowerMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A follower that limits the rate is told apart from one that has stopped. */
+final class BackpressureTest {
+    private final ScriptedScenario scenario = new ScriptedScenario();
+
+    @BeforeEach
+    void startPartition() {
+        scenario.startBrokers(A, B, C);
+        scenario.electLeader(1, A, B, C);
+        scenario.commitRecords(A, 10);
+    }
+
+    @Test
+    void followerThatWithholdsCreditStaysInTheIsrForThreeSeconds() {
+        scenario.getProxy(C).editRequests(message ->
+                FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch fetch
+                        ? FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
+                                fetch.departures(), fetch.lookups(), fetch.starts(), fetch.durableResponseCount(), 0, 0, fetch.probeSequence()))
+                        : message);
+        scenario.runForMs(1_000);
+        scenario.sendRecords(A, 1);
+
+        scenario.runForMs(2_800);
+        assertThat(scenario.listIsr()).contains(C);
+        assertThat(scenario.getHighWatermark(A)).isEqualTo(10);
+
+        scenario.runForMs(500);
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+        assertThat(scenario.getHighWatermark(A)).isEqualTo(11);
+    }
+
+    @Test
+    void followerThatStopsSyncingLeavesTheIsrAfterOneSecond() {
+        scenario.getNode(C).stallLoops("wal", 10_000);
+        scenario.sendRecords(A, 1);
+
+        scenario.runForMs(1_300);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+        assertThat(scenario.getHighWatermark(A)).isEqualTo(11);
+    }
+}
