@@ -41,3 +41,8 @@ the same connection, and then cannot fetch until its next poll returns: up to 50
 ends the long poll ahead of it, and for 100 ms after a position lookup polls last at most 20 ms. A lookup that arrives
 before the new epoch has started waits for it, and a client with a later epoch makes the broker refresh its metadata,
 because an error would cost a retry backoff of 100 ms (Java) or 500 ms (librdkafka). The gain of each is not measured separately.
+
+## Later change
+
+The first two decisions above did not hold on real sockets. The interval now runs from the first record's arrival, and
+queue delay is a second load signal: see `broker-speed.md`.

@@ -35,3 +35,8 @@ recorded ISR costs nothing (writes are refused either way) and leaves more candi
 ## The leader's own pause
 After a pause every follower looks stalled, because their messages are still unread. Timeouts use `ActiveClock`, which
 advances at most two ticks between ticks.
+
+## Acknowledging by response number
+The first protocol listed a durable position per partition. Each cost the follower a second visit to the log after its
+fsync, and the leader a lookup. The leader now remembers the positions in each response, and the follower returns a count.
+That is sound because a departure is always sent before any later acknowledgement, and closes the subscription.

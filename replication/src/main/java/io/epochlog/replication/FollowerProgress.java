@@ -114,7 +114,8 @@ final class FollowerProgress {
     boolean isStalled(long nowMs, long timeoutMs) {
         long lagMs = lagTarget == null ? 0 : nowMs - lagTargetMs;
         boolean syncing = subscription != null && subscription.getSession().getUnacknowledgedMs(nowMs) <= timeoutMs / 2;
-        return getSilenceMs(nowMs) > timeoutMs || lagMs > (syncing ? BACKPRESSURE_TIMEOUT_FACTOR * timeoutMs : timeoutMs);
+        return getSilenceMs(nowMs) > timeoutMs
+                || lagMs > (syncing ? BACKPRESSURE_TIMEOUT_FACTOR * timeoutMs : timeoutMs);
     }
 
     /** Keeps a follower that stalled as a member out of the ISR for a while, because each stall delays commits. */

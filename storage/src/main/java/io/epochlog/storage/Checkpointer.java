@@ -66,8 +66,7 @@ final class Checkpointer {
     }
 
     void startCheckpointIfDue() {
-        if (running
-                || (!cleanupDue && getUncheckpointedBytes() < computeIntervalBytes())) {
+        if (running || (!cleanupDue && getUncheckpointedBytes() < computeIntervalBytes())) {
             return;
         }
         running = true;
@@ -84,7 +83,9 @@ final class Checkpointer {
     /** A long interval only amortizes the cost per log. With few active logs, a short one leaves the cache more room. */
     private long computeIntervalBytes() {
         long maxBytes = context.settings().checkpointIntervalBytes();
-        long amortizingBytes = (long) state.getDirtyLogCount() * CHUNKS_PER_LOG * context.settings().chunkBytes();
+        long amortizingBytes = (long) state.getDirtyLogCount()
+                * CHUNKS_PER_LOG
+                * context.settings().chunkBytes();
         return Math.clamp(amortizingBytes, Math.min(maxBytes, MIN_INTERVAL_BYTES), maxBytes);
     }
 

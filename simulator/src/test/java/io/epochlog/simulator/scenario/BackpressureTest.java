@@ -1,13 +1,13 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.replication.protocol.FollowerMessage;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.replication.protocol.FollowerMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A follower that limits the rate is told apart from one that has stopped. */
 final class BackpressureTest {
@@ -22,11 +22,18 @@ final class BackpressureTest {
 
     @Test
     void followerThatWithholdsCreditStaysInTheIsrForThreeSeconds() {
-        scenario.getProxy(C).editRequests(message ->
-                FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch fetch
-                        ? FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
-                                fetch.departures(), fetch.lookups(), fetch.starts(), fetch.durableResponseCount(), 0, 0, fetch.probeSequence()))
-                        : message);
+        scenario.getProxy(C)
+                .editRequests(message ->
+                        FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch fetch
+                                ? FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
+                                        fetch.departures(),
+                                        fetch.lookups(),
+                                        fetch.starts(),
+                                        fetch.durableResponseCount(),
+                                        0,
+                                        0,
+                                        fetch.probeSequence()))
+                                : message);
         scenario.runForMs(1_000);
         scenario.sendRecords(A, 1);
 
