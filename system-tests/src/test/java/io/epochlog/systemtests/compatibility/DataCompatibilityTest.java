@@ -1,0 +1,93 @@
+package io.epochlog.systemtests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.NodeSpec;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.StockClients;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * This version reads the data directories of every release. If a change fails this test, add a reader for the old
+ * format; never rewrite a released archive. docs/storage-format.md has the command that adds one.
+ */
+class DataCompatibilityTest {
+    private static final Path RELEASE_DIRECTORY = Path.of("src", "test", "data");
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture(ClusterSpec.DEFAULTS.withSettings(
+            Map.of("storage.segment.bytes", "65536", "group.offsets.partitions", "2")));
+
+    static List<Path> listReleaseArchives() throws IOException {
+        try (Stream<Path> archives = Files.list(RELEASE_DIRECTORY)) {
+            return archives.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReleaseArchives")
+    void readsArchiveOfRelease(Path archive) throws Exception {
+        checkArchive(archive);
+    }
+
+    @Test
+    void writesArchiveOfThisVersion() throws Exception {
+        Path archive = Path.of("target", "cluster-data.zip");
+        ExpectedContent content = new SampleData(fixture.getCluster(), fixture.getClients()).writeData();
+        ClusterArchive.writeArchive(archive, fixture.getCluster(), content);
+        checkArchive(archive);
+    }
+
+    private void checkArchive(Path archive) throws Exception {
+        LocalCluster cluster = fixture.getCluster();
+        StockClients clients = fixture.getClients();
+        ExpectedContent expected = ClusterArchive.restoreArchive(archive, cluster);
+        cluster.startCluster();
+        cluster.waitUntilHealthy();
+
+        assertThat(expected.records()).hasSize(3);
+        expected.records()
+                .forEach((topic, records) -> assertThat(clients.readTopic(topic))
+                        .as("records of topic=%s", topic)
+                        .isEqualTo(records));
+        assertThat(expected.committedOffsets()).hasSize(2);
+        for (var group : expected.committedOffsets().entrySet()) {
+            Map<Integer, Long> offsets = new TreeMap<>();
+            clients.fetchCommittedOffsets(group.getKey())
+                    .forEach((partition, offset) -> offsets.put(partition.partition(), offset));
+            assertThat(offsets).as("offsets of group=%s", group.getKey()).isEqualTo(group.getValue());
+        }
+        assertThat(SampleData.fetchSequencedEpochs(clients)).isEqualTo(expected.sequencedEpochs());
+        assertThat(fixture.runCommand("topic", "describe", SampleData.TRIMMED_TOPIC)
+                        .assertSuccess()
+                        .output())
+                .contains(SampleData.RETENTION_BYTES);
+
+        // The producer's last five batches, from segments and from the WAL, are recognized as retries.
+        int nextSequence = expected.sequencedEpochs().size();
+        for (int sequence = nextSequence - 5; sequence <= nextSequence; sequence++) {
+            assertThat(SampleData.produceSequencedBatch(clients, expected.producerId(), sequence))
+                    .isEqualTo(sequence);
+        }
+
+        // A replica that could not be read would be repaired from a peer, which clients do not notice.
+        fixture.runCommand("cluster", "verify").assertSuccess();
+        for (NodeSpec node : cluster.getSpec().listNodes()) {
+            assertThat(Files.readString(cluster.getDirectory().getLogFile(node.id())))
+                    .doesNotContainPattern(
+                            "(?i)damaged (data|log|checkpoint|WAL)|is damaged|checksum|repaired|recomputing");
+        }
+    }
+}
