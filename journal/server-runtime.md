@@ -37,8 +37,8 @@ and response over 300 loopback connections, alternating the variants every secon
 Neither native transport wins consistently. epoll is the default, because container runtimes often block io_uring.
 
 Wrong guess: that sleeping between polls (`PollPacer`) would remove a third of the cost. At 50,000 requests a second the
-loop was saturated and never slept, and at 20,000 the gain is within the noise. An overloaded machine hides the cost of
-waking an idle core, so the switch remains, off, for a measurement on a quiet one.
+loop was saturated and never slept, and at 20,000 the gain is within the noise. The switch stayed off, and it was
+removed together with `PollPacer`; `git log -S PollPacer` finds the code and the benchmark that produced the rows above.
 
 ## Bounding memory
 

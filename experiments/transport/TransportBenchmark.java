@@ -12,7 +12,7 @@ import io.epochlog.server.monitoring.PrometheusMetrics;
 import java.lang.management.ManagementFactory;
 
 /**
- * Measures the state thread's CPU time per unpipelined 1 KB request and response, for each transport and poll interval in alternation.
+ * Measures the state thread's CPU time per unpipelined 1 KB request and response, for each transport in alternation.
  *
  * <pre>java @config/broker.jvm-options -cp "$(bin/build-jars)/*" experiments/transport/TransportBenchmark.java 50000</pre>
  *
@@ -23,18 +23,15 @@ final class TransportBenchmark {
     private static final int CLIENT_THREADS = 6;
     private static final int CONNECTIONS_PER_THREAD = 50;
     private static final int ROUND_COUNT = 7;
-    private static final long[] POLL_INTERVALS_NANOS = {0, 500_000, 1_000_000};
     private static final int WARM_UP_ROUNDS = 2;
 
     public static void main(String[] arguments) throws Exception {
         Logging.configureLogging();
         int requestsPerSecond = Integer.parseInt(arguments[0]);
         List<Target> targets = new ArrayList<>();
-        for (int index = 0; index < Transport.values().length * POLL_INTERVALS_NANOS.length; index++) {
-            Transport transport = Transport.values()[index / POLL_INTERVALS_NANOS.length];
-            long intervalNanos = POLL_INTERVALS_NANOS[index % POLL_INTERVALS_NANOS.length];
-            String name = transport + " pollIntervalNanos=" + intervalNanos;
-            IoLoop loop = IoLoop.start(name, transport, intervalNanos, Throwable::printStackTrace);
+        for (Transport transport : Transport.values()) {
+            String name = transport.toString();
+            IoLoop loop = IoLoop.start(name, transport, Throwable::printStackTrace);
             int port = new KafkaListener(loop, List.of(), ClientLimits.DEFAULTS, null, new PrometheusMetrics(0), Echo::new)
                     .bindPort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             List<SocketChannel> connections = new ArrayList<>();

@@ -169,8 +169,7 @@ final class NodeAssembly {
     }
 
     private IoLoop startIoLoop(String threadName) {
-        return IoLoop.start(
-                threadName, config.selectTransport(), config.getValue(Catalog.POLL_INTERVAL_NANOS), failureHandler);
+        return IoLoop.start(threadName, config.selectTransport(), failureHandler);
     }
 
     private <T> T callOnStateLoop(Callable<T> task) {

@@ -44,7 +44,7 @@ public final class LoopFixture {
     }
 
     public IoLoop startLoop(Transport transport) {
-        IoLoop loop = IoLoop.start("test-" + loops.size(), transport, 500_000, failures::add);
+        IoLoop loop = IoLoop.start("test-" + loops.size(), transport, failures::add);
         loops.add(loop);
         return loop;
     }

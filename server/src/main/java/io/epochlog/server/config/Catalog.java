@@ -89,15 +89,6 @@ public final class Catalog {
             createRange("threads", 0, 64).allowAuto(),
             "auto",
             "Threads for client connections; with 0 the state thread carries them. auto is half the cores, rounded down, at most 4.");
-    /**
-     * Off by default: 500000 saved about 2 us per request at 20,000 requests a second, which was within the noise
-     * (journal/server-runtime.md). Turn it on where a profile of a busy broker shows wake-ups.
-     */
-    public static final Setting<Long> POLL_INTERVAL_NANOS = define(
-            "network.poll.interval.ns",
-            createRange("nanoseconds", 0, 5_000_000),
-            "0",
-            "The time between two polls of a busy thread's sockets: saves wake-ups and adds that much latency. 0 disables it.");
 
     public static final Setting<Long> PEER_CONNECT_TIMEOUT_MS = define(
             "peer.connect.timeout.ms",

@@ -5,7 +5,6 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -32,29 +31,19 @@ public final class IoLoop extends ThreadLoop {
 
     private final NettyLoop nettyLoop;
     private final Transport transport;
-    private final PollPacer pacer;
     private final Thread thread;
 
-    private IoLoop(
-            String threadName,
-            Transport transport,
-            PollPacer pacer,
-            NettyLoop nettyLoop,
-            Consumer<Throwable> failureHandler) {
+    private IoLoop(String threadName, Transport transport, NettyLoop nettyLoop, Consumer<Throwable> failureHandler) {
         super(nettyLoop, failureHandler);
         this.nettyLoop = nettyLoop;
         this.transport = transport;
-        this.pacer = pacer;
         thread = new FastThreadLocalThread(() -> runGuarded(this::runIterations), threadName);
         thread.setDaemon(true);
         nettyLoop.setOwningThread(thread);
     }
 
-    /** See {@link PollPacer} for {@code pollIntervalNanos}. */
-    public static IoLoop start(
-            String threadName, Transport transport, long pollIntervalNanos, Consumer<Throwable> failureHandler) {
-        IoLoop loop = new IoLoop(
-                threadName, transport, new PollPacer(pollIntervalNanos), new NettyLoop(transport), failureHandler);
+    public static IoLoop start(String threadName, Transport transport, Consumer<Throwable> failureHandler) {
+        IoLoop loop = new IoLoop(threadName, transport, new NettyLoop(transport), failureHandler);
         loop.thread.start();
         return loop;
     }
@@ -90,7 +79,7 @@ public final class IoLoop extends ThreadLoop {
 
     private void runIterations() {
         while (!nettyLoop.isTerminated()) {
-            int eventCount = nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
+            nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
             if (nettyLoop.isShuttingDown()) {
                 continue;
             }
@@ -101,10 +90,6 @@ public final class IoLoop extends ThreadLoop {
                 nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
             }
             runFlushTasks();
-            long sleepNanos = pacer.computeSleepNanos(getMonotonicNanos(), eventCount);
-            if (sleepNanos > 0 && nettyLoop.canBlock()) {
-                LockSupport.parkNanos(sleepNanos);
-            }
         }
     }
 
