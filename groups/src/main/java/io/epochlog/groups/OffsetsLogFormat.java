@@ -83,9 +83,15 @@ final class OffsetsLogFormat {
 
         private void decodePart(long offset, ByteBuffer part) {
             Invariants.checkState(
-                    part != null && part.remaining() >= HEADER_BYTES && part.getInt() == MAGIC && part.get() == VERSION,
-                    "The offsets log record at offset=%d does not have format version %d",
+                    part != null && part.remaining() >= HEADER_BYTES && part.getInt() == MAGIC,
+                    "The offsets log record at offset=%d has an unknown magic number",
+                    offset);
+            byte formatVersion = part.get();
+            Invariants.checkState(
+                    formatVersion == VERSION,
+                    "The offsets log record at offset=%d has formatVersion=%d, but this release reads formatVersion=%d",
                     offset,
+                    formatVersion,
                     VERSION);
             int flags = part.get();
             if ((flags & FIRST_FLAG) != 0) {

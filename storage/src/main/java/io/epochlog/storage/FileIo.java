@@ -16,6 +16,22 @@ final class FileIo {
 
     private FileIo() {}
 
+    /** Returns the end of a sentence that starts with the name of a file. */
+    static String describeUnknownVersion(int formatVersion) {
+        return "has formatVersion=" + formatVersion + ", but this release reads formatVersion=" + FORMAT_VERSION;
+    }
+
+    /**
+     * Names the cause for a block that failed verification. Another version counts as damage here, because the
+     * checkpoint that names the file has this version.
+     */
+    static String describeDamage(ByteBuffer block, int magic) {
+        boolean hasHeader = block.limit() >= 2 * Integer.BYTES && block.getInt(0) == magic;
+        return hasHeader && block.getInt(4) != FORMAT_VERSION
+                ? describeUnknownVersion(block.getInt(4))
+                : "fails its checksum";
+    }
+
     static long alignUp(long sizeBytes) {
         return (sizeBytes + Disk.BLOCK_SIZE - 1) & -Disk.BLOCK_SIZE;
     }

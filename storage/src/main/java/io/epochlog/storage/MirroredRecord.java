@@ -40,8 +40,7 @@ record MirroredRecord<T>(int magic, Codec<T> codec) {
                 continue;
             }
             if (version != FileIo.FORMAT_VERSION) {
-                throw new OperatorException("path=" + path + " has formatVersion=" + version
-                        + ", but this release reads formatVersion=" + FileIo.FORMAT_VERSION);
+                throw new OperatorException("path=" + path + " " + FileIo.describeUnknownVersion(version));
             }
             try {
                 return codec.decode(payload);

@@ -41,8 +41,8 @@ final class SegmentChunks {
         if (batchBytes < BatchHeader.SIZE_BYTES
                 || batchBytes > chunk.limit() - HEADER_BYTES
                 || chunk.getInt(CHECKSUM_POSITION) != computeChecksum(chunk, batchBytes, salt, position)) {
-            throw new DamagedDataException(
-                    "the chunk at position=" + position + " of path=" + path + " fails its checksum");
+            throw new DamagedDataException("the chunk at position=" + position + " of path=" + path + " "
+                    + FileIo.describeDamage(chunk, MAGIC));
         }
         return chunk.slice(HEADER_BYTES, batchBytes);
     }

@@ -142,8 +142,12 @@ public final class StoreInspector {
         }
         try (DiskFile file = disk.open(DataDirectory.QUARANTINE + "/" + fileName)) {
             ByteBuffer header = readExactly(file, fileName, 0, QuarantineWriter.HEADER_BYTES);
-            if (header.getInt() != QuarantineWriter.MAGIC || header.getInt() != FileIo.FORMAT_VERSION) {
-                throw new IOException("file=" + fileName + " has an unknown magic number or format version");
+            if (header.getInt() != QuarantineWriter.MAGIC) {
+                throw new IOException("file=" + fileName + " has an unknown magic number");
+            }
+            int formatVersion = header.getInt();
+            if (formatVersion != FileIo.FORMAT_VERSION) {
+                throw new IOException("file=" + fileName + " " + FileIo.describeUnknownVersion(formatVersion));
             }
             for (long position = QuarantineWriter.HEADER_BYTES; position < file.getSize(); ) {
                 int sizeBytes =

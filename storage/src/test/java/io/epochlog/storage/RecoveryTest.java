@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Start-up on directories that are foreign, torn, damaged or inconsistent. */
 class RecoveryTest {
@@ -48,15 +50,29 @@ class RecoveryTest {
                 .isEmpty();
     }
 
-    @Test
-    void refusesNewerFormatVersion() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "checkpoint", "wal"})
+    void refusesNewerFormatVersion(String name) throws IOException {
+        fixture.beginIncarnation();
         fixture.node.kill();
-        ByteBuffer content = fixture.disk.readFile("checkpoint");
+        String path =
+                name.equals("wal") ? "wal/" + fixture.disk.listDirectory("wal").getFirst() : name;
+        ByteBuffer content = fixture.disk.readFile(path);
         content.putInt(4, 2).putInt(8, FileIo.computeChecksum(2, content.slice(16, content.getInt(12))));
-        fixture.disk.replaceFile("checkpoint", content);
+        fixture.disk.replaceFile(path, content);
         assertThatThrownBy(() -> WalLogStore.open(fixture.node.start(), StorageSettings.TINY))
                 .isInstanceOf(OperatorException.class)
-                .hasMessageContaining("formatVersion=2");
+                .hasMessageContaining("path=" + path + " has formatVersion=2");
+    }
+
+    @Test
+    void namesUnknownVersionOfSegmentChunk() {
+        ByteBuffer chunk = ByteBuffer.allocate(SegmentChunks.getChunkSize(100));
+        SegmentChunks.completeChunk(chunk, 100, 0, 0);
+        assertThatThrownBy(() -> SegmentChunks.verifyChunk(chunk, 1, "0.segment", 0))
+                .hasMessageContaining("fails its checksum");
+        assertThatThrownBy(() -> SegmentChunks.verifyChunk(chunk.putInt(4, 2), 0, "0.segment", 0))
+                .hasMessageContaining("path=0.segment has formatVersion=2");
     }
 
     @Test

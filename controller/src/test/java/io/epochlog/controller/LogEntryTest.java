@@ -1,0 +1,18 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.LogEntry;
+import io.epochlog.runtime.codec.WireWriter;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+class LogEntryTest {
+    @Test
+    void refusesEntryAndSnapshotOfNewerFormatVersion() {
+        ByteBuffer bytes = new WireWriter(16).writeLong(2).toBuffer();
+        assertThatThrownBy(() -> LogEntry.decodeEntry(bytes.duplicate())).hasMessageContaining("formatVersion=2");
+        assertThatThrownBy(() -> ControllerState.restoreFrom(bytes)).hasMessageContaining("formatVersion=2");
+    }
+}
