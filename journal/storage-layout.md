@@ -65,3 +65,12 @@ segment is complete, a longer commit interval, huge pages for the cache, and the
 - The model test found (seed 511) that two bit flips, restarts apart, could destroy both copies of `identity`, which
   nothing rewrote. Start-up now restores a damaged copy.
 - Stalls of 20 to 30 ms on the state thread turned out to be the benchmark reading thread statistics.
+
+## A real full disk
+
+Three brokers shared a 400 MiB tmpfs. With the default cache their WAL files (129 MiB each) filled it before the first
+checkpoint. Writes were refused and reads continued, but retention freed nothing, because WAL files are recycled and never
+deleted. The manual now asks for 4 GiB, where the reserve also covers one checkpoint.
+
+A report that `retention.bytes=1` did not trim a tiny log was not a defect: the limit is a lower bound, so the last batch
+stays. Of three one-record batches, two were gone within the 3 s that the check waited.
