@@ -37,8 +37,8 @@ final class ClusterCommand {
         Path path = Path.of("epochlog-data");
     }
 
-    @Command(name = "start-node", description = "Start one stopped node of a local cluster in the background.")
-    static final class StartNodeCommand implements Runnable {
+    /** The options that select one node of a local cluster. */
+    abstract static class NodeCommand implements Runnable {
         @Spec
         CommandSpec command;
 
@@ -51,7 +51,10 @@ final class ClusterCommand {
                 required = true,
                 description = "ID of the node in cluster.json.")
         int nodeId;
+    }
 
+    @Command(name = "start-node", description = "Start one stopped node of a local cluster in the background.")
+    static final class StartNodeCommand extends NodeCommand {
         @Override
         public void run() {
             LocalCluster cluster = LocalCluster.open(directory.path);
@@ -65,20 +68,7 @@ final class ClusterCommand {
     }
 
     @Command(name = "stop-node", description = "Stop one node of a local cluster with SIGTERM. Its data is kept.")
-    static final class StopNodeCommand implements Runnable {
-        @Spec
-        CommandSpec command;
-
-        @Mixin
-        DirectoryOption directory;
-
-        @Option(
-                names = "--node-id",
-                paramLabel = "ID",
-                required = true,
-                description = "ID of the node in cluster.json.")
-        int nodeId;
-
+    static final class StopNodeCommand extends NodeCommand {
         @Override
         public void run() {
             LocalCluster cluster = LocalCluster.open(directory.path);

@@ -99,7 +99,10 @@ final class ProduceCommand implements Callable<Integer> {
             throw new CommandException(
                     "%s; %d records were acknowledged".formatted(firstFailure.get(), acknowledgedCount.get()));
         }
-        command.commandLine().getErr().printf("Produced %d records to %s.%n", acknowledgedCount.get(), topic);
+        long recordCount = acknowledgedCount.get();
+        command.commandLine()
+                .getErr()
+                .printf("Produced %d %s to %s.%n", recordCount, recordCount == 1 ? "record" : "records", topic);
         return CommandLine.ExitCode.OK;
     }
 

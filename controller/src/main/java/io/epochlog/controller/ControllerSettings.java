@@ -52,17 +52,6 @@ public record ControllerSettings(
                 batchRecordLimit);
     }
 
-    public ControllerSettings withPeerLimit(int value) {
-        return new ControllerSettings(
-                failureDetection,
-                leaderBalance,
-                distribution,
-                recoveryWaitMs,
-                walPositionIntervalMs,
-                value,
-                batchRecordLimit);
-    }
-
     /**
      * When a broker counts as failed.
      *

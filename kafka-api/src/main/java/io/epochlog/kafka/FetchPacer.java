@@ -2,7 +2,7 @@ package io.epochlog.kafka;
 
 /**
  * Chooses how long a record may wait for others to share a Fetch response. Socket calls dominate a broker's CPU time, so the
- * interval follows the rate of Fetch responses: zero up to a quarter of {@code fullPacingFetchRate}, then linear up to
+ * interval follows the rate of Fetch responses: zero up to a third of {@code fullPacingFetchRate}, then linear up to
  * {@code maxFetchPacingMs}. While requests queue for a saturated thread it grows further, up to twice that, because a
  * queue delays records more, and less evenly, than pacing does. Confined to the state thread.
  */

@@ -109,10 +109,6 @@ public enum TopicSetting {
         return defaultValue;
     }
 
-    public String getDescription() {
-        return description;
-    }
-
     /** Returns the canonical form of {@code value}, or throws an {@link IllegalArgumentException} that names the cause. */
     public String normalizeValue(String value) {
         String stripped = value.strip();

@@ -56,10 +56,6 @@ public record RaftSettings(
                 lostVoterIds);
     }
 
-    long getLeaderTimeoutMs() {
-        return (long) heartbeatIntervalMs * missedHeartbeatLimit;
-    }
-
     private static void checkRange(String name, int value, int minimum, int maximum) {
         if (value < minimum || value > maximum) {
             throw new IllegalArgumentException(name + "=" + value + " is outside [" + minimum + ", " + maximum + "]");

@@ -25,7 +25,6 @@ public final class SimulatedNetwork {
     private long maxDelayNanos = 500_000;
     private long bytesPerSecond = Long.MAX_VALUE;
     private long deliveredMessageCount;
-    private long deliveredBytes;
 
     SimulatedNetwork(Simulation simulation, RandomGenerator random) {
         this.simulation = simulation;
@@ -79,10 +78,6 @@ public final class SimulatedNetwork {
         return deliveredMessageCount;
     }
 
-    public long getDeliveredBytes() {
-        return deliveredBytes;
-    }
-
     /** Returns the bytes that were sent but have not arrived, to check flow control. */
     public long getInFlightBytes() {
         return connections.stream()
@@ -130,7 +125,6 @@ public final class SimulatedNetwork {
 
     void recordDelivery(int sizeBytes) {
         deliveredMessageCount++;
-        deliveredBytes += sizeBytes;
         simulation.recordTrace(sizeBytes);
     }
 

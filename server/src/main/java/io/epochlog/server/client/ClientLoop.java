@@ -97,8 +97,10 @@ final class ClientLoop {
     void enforceBufferLimit() {
         while (bufferedBytes > maxBufferedBytes) {
             long nowMs = loop.getMonotonicMs();
-            ClientSocket victim = Collections.max(sockets, Comparator.comparingLong(s -> s.computeHeldByteMs(nowMs)));
-            rejectSocket(victim, "connections hold more than client.max.buffered.bytes=" + limits.maxBufferedBytes());
+            ClientSocket largestHolder =
+                    Collections.max(sockets, Comparator.comparingLong(s -> s.computeHeldByteMs(nowMs)));
+            rejectSocket(
+                    largestHolder, "connections hold more than client.max.buffered.bytes=" + limits.maxBufferedBytes());
         }
     }
 
