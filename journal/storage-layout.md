@@ -72,5 +72,9 @@ Three brokers shared a 400 MiB tmpfs. With the default cache their WAL files (12
 checkpoint. Writes were refused and reads continued, but retention freed nothing, because WAL files are recycled and never
 deleted. The manual now asks for 4 GiB, where the reserve also covers one checkpoint.
 
+With a 16 MiB cache, `retention.bytes=1000000` raised the log starts and still freed nothing: each partition had one 30 MB
+segment, whose end was retained, and a full disk takes no write that would start the next one. The runbook says so. Punching
+holes below the log start would remove that limit, but producer state is rebuilt from the whole first segment.
+
 A report that `retention.bytes=1` did not trim a tiny log was not a defect: the limit is a lower bound, so the last batch
 stays. Of three one-record batches, two were gone within the 3 s that the check waited.
