@@ -7,6 +7,7 @@ import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,8 @@ class HistoryFaultTest {
     @Test
     void keepsPromisesDuringKillAndPause(@TempDir Path directory) throws Exception {
         Path historyFile = directory.resolve("history.log");
-        Workload workload = new Workload(fixture.getBootstrapServers(), "history", 12, 400, Duration.ofSeconds(30));
+        Workload workload =
+                new Workload(fixture.getBootstrapServers(), Map.of(), "history", 12, 400, Duration.ofSeconds(30));
 
         HistoryRecorder.recordHistory(workload, historyFile, () -> injectFaults(fixture.getCluster()));
 

@@ -1,10 +1,13 @@
 package io.epochlog.systemtests.history;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +20,9 @@ import picocli.CommandLine.Option;
 public final class HistoryMain implements Callable<Integer> {
     @Option(names = "--bootstrap-server", description = "Without it, an existing history file is checked.")
     private @Nullable String bootstrapServers;
+
+    @Option(names = "--command-config", description = "A properties file for every client, such as its TLS settings.")
+    private @Nullable Path clientPropertiesFile;
 
     @Option(names = "--history", description = "Default: ${DEFAULT-VALUE}.")
     private Path historyFile = Path.of("history.log");
@@ -51,6 +57,7 @@ public final class HistoryMain implements Callable<Integer> {
             HistoryRecorder.recordHistory(
                     new Workload(
                             bootstrapServers,
+                            readClientProperties(),
                             topic,
                             partitionCount,
                             recordsPerSecond,
@@ -64,5 +71,11 @@ public final class HistoryMain implements Callable<Integer> {
             Files.writeString(reportFile, report.text());
         }
         return report.violations().isEmpty() ? 0 : 1;
+    }
+
+    private Map<String, String> readClientProperties() throws IOException {
+        return clientPropertiesFile == null
+                ? Map.of()
+                : Utils.propsToStringMap(Utils.loadProps(clientPropertiesFile.toString()));
     }
 }

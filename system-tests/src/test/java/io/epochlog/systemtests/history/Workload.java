@@ -11,17 +11,25 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** The parameters of one recording, and the client settings and record format that all its clients share. */
-record Workload(String bootstrapServers, String topic, int partitionCount, int recordsPerSecond, Duration duration) {
+record Workload(
+        String bootstrapServers,
+        Map<String, String> clientProperties,
+        String topic,
+        int partitionCount,
+        int recordsPerSecond,
+        Duration duration) {
     /** Bounds each wait for an unavailable cluster. */
     static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
     Map<String, Object> createClientConfig(String client) {
-        return new HashMap<>(Map.of(
+        Map<String, Object> config = new HashMap<>(Map.of(
                 "bootstrap.servers", bootstrapServers,
                 "client.id", client.replace('/', '-'),
                 "request.timeout.ms", 2_000,
                 "socket.connection.setup.timeout.ms", 1_000,
                 "socket.connection.setup.timeout.max.ms", 1_000));
+        config.putAll(clientProperties);
+        return config;
     }
 
     List<TopicPartition> listPartitions() {
