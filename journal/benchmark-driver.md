@@ -64,3 +64,34 @@ equal broker cost. Two event loops were saturated in the light run, at 90 µs pe
 assumed 25 µs, and now allows 125.
 
 With that thread count, light clients held the full 50,000 messages a second on 5.0 cores for a 20 s run.
+
+## The clients' collector
+
+Stock clients at 50,000 messages a second on an otherwise idle machine, 26 cores for the clients, one run each:
+
+| Client JVM | Consumers | Result |
+|---|---|---|
+| Generational Shenandoah | KIP-848 | No progress after 10 s of the warm-up, at about 3,000 messages a second; aborted |
+| Parallel, compiler threads at nice -15 | classic | Held the rate on 18.7 cores |
+| Parallel, compiler threads at nice -15 | KIP-848 | Held the rate on 19.0 cores |
+| Parallel | KIP-848 | Held the rate on 19.3 cores |
+
+**Wrong guesses: the KIP-848 consumer's second thread, and a starved JIT compiler.** Only the collector mattered.
+Shenandoah completed another run at 12,000 messages a second, and the cause of its freeze is unknown. The parallel
+collector's pauses count as cluster latency and show in the send delay, whose p99 reached 1 s in one run.
+
+## Broker variants
+
+Commit `5524f64`, light clients, 16,667 messages a second per broker, two clusters side by side, one run each:
+
+| Variant | p50 | p99 | CPU per message | Fetch responses per second |
+|---|---|---|---|---|
+| One thread for state and sockets, epoll, G1 | 96 ms | 241 ms | 75 µs | 37,000 |
+| A separate network thread | 45 ms | 157 ms | 92 µs | 59,000 |
+| io_uring | 92 ms | 219 ms* | 74 µs | 42,000 |
+| `fetch.max.pacing.ms=70` | 101 ms | 246 ms* | 73 µs | 34,000 |
+| ZGC (RSS 1,047 MiB against 758) | 122 ms | 264 ms | 74 µs | 28,000 |
+
+\* The first window. In the second, both clusters had 600 to 680 ms while the host withheld CPU time.
+
+A saturated thread spends every saving on more Fetch responses, so CPU per message did not move.
