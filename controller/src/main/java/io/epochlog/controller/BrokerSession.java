@@ -1,5 +1,7 @@
 package io.epochlog.controller;
 
+import java.nio.ByteBuffer;
+import java.util.Collection;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -33,8 +35,7 @@ final class BrokerSession {
     private final int brokerId;
     private final RegistrationHandler registrationHandler;
 
-    /** The latest proposal of each kind for each partition, so that resends cannot grow the queue. */
-    private final Map<ProposalKey, PartitionProposal> queuedProposals = new LinkedHashMap<>();
+    private final ProposalInbox inbox = new ProposalInbox();
 
     /** Set by the first valid heartbeat. */
     private @Nullable BrokerIncarnation identity;
@@ -57,7 +58,6 @@ final class BrokerSession {
             case BrokerMessage.Ping _ -> sendStatus();
             case BrokerMessage.Register register -> registrationHandler.handleRegister(register);
             case BrokerMessage.Heartbeat heartbeat -> handleHeartbeat(heartbeat);
-            case BrokerMessage.Propose propose -> queueProposals(propose);
             case BrokerMessage.Request request -> queueRequest(request);
             default -> throw new MalformedDataException("unexpected message on the CONTROL service");
         }
@@ -135,34 +135,34 @@ final class BrokerSession {
         pushedBytes = 0;
         controller.getDetector().recordHeartbeat(broker, heartbeat.walPosition(), heartbeat.walStallMs());
         if (firstHeartbeat) {
-            queuedProposals.clear();
+            inbox.clearMessages();
             pushDeltas();
         }
         sendMessage(new ControllerMessage.HeartbeatAck(heartbeat.sentMs(), image.getIndex()));
     }
 
-    private void queueProposals(BrokerMessage.Propose message) {
-        BrokerIncarnation sender = identity;
-        if (sender == null || sender.incarnation() != message.incarnation()) {
+    /** {@code message} is an encoded {@link BrokerMessage.Propose}. */
+    void queueProposals(ByteBuffer message) {
+        if (identity == null) {
             return;
         }
-        if (queuedProposals.isEmpty()) {
+        if (inbox.isEmpty()) {
             controller.getQueue().addOperation(this::decideProposals);
         }
-        message.proposals()
-                .forEach(proposal -> queuedProposals.put(
-                        new ProposalKey(
-                                proposal.partitionId(), proposal.getClass().getName()),
-                        proposal));
+        inbox.offerMessage(message, controller.getRuntime().loop().getMonotonicMs());
     }
 
     private void decideProposals(WriteBatch batch) {
         BrokerIncarnation sender = Objects.requireNonNull(identity);
-        batch.countInputs(queuedProposals.size());
-        queuedProposals
-                .values()
-                .forEach(proposal -> controller.getProposalHandler().handleProposal(batch, sender, proposal));
-        queuedProposals.clear();
+        Collection<PartitionProposal> proposals;
+        try {
+            proposals = inbox.takeProposals(sender.incarnation());
+        } catch (MalformedDataException e) {
+            LOG.warn("Ignoring malformed proposals of broker {}: {}", sender, e.getMessage());
+            return;
+        }
+        batch.countInputs(proposals.size());
+        proposals.forEach(proposal -> controller.getProposalHandler().handleProposal(batch, sender, proposal));
     }
 
     private void queueRequest(BrokerMessage.Request message) {
@@ -182,5 +182,4 @@ final class BrokerSession {
         });
     }
 
-    private record ProposalKey(PartitionId partitionId, String kind) {}
 }

@@ -112,8 +112,14 @@ final class ControlService {
 
         @Override
         public void handleMessage(ByteBuffer bytes) {
-            BrokerMessage message = BrokerMessage.CODEC.decode(bytes);
             idleTicks = 0;
+            if (BrokerMessage.isPropose(bytes)) {
+                if (session != null) {
+                    session.queueProposals(bytes);
+                }
+                return;
+            }
+            BrokerMessage message = BrokerMessage.CODEC.decode(bytes);
             if (session != null) {
                 session.handleMessage(message);
             } else if (message instanceof BrokerMessage.Ping) {

@@ -1,5 +1,7 @@
 package io.epochlog.server;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -144,7 +146,8 @@ final class NodeAssembly {
         int port = new KafkaListener(
                         stateLoop,
                         networkLoops,
-                        config.applySettings(ClientLimits.DEFAULTS),
+                        config.applySettings(ClientLimits.DEFAULTS)
+ .limitToOpenFiles(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount()),
                         security.clientTls(),
                         metrics,
                         broker::openSession)

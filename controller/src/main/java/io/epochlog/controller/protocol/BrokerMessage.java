@@ -1,5 +1,7 @@
 package io.epochlog.controller.protocol;
 
+import java.nio.ByteBuffer;
+import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.WalPosition;
@@ -13,6 +15,12 @@ import java.util.UUID;
 /** What a broker sends to a controller. The broker ID is that of the connection. */
 public sealed interface BrokerMessage {
     Codec<BrokerMessage> CODEC = Codec.deriveFrom(BrokerMessage.class);
+    int PROPOSE_TAG = 4;
+
+    /** Returns whether {@code bytes} hold a {@link Propose}, without decoding its content. */
+    static boolean isPropose(ByteBuffer bytes) {
+        return new WireReader(bytes).readInt() == PROPOSE_TAG;
+    }
 
     /** Answered with {@code Status}. */
     @WireTag(1)
@@ -36,7 +44,7 @@ public sealed interface BrokerMessage {
             UUID clusterId, long incarnation, long sentMs, long imageIndex, WalPosition walPosition, long walStallMs)
             implements BrokerMessage {}
 
-    @WireTag(4)
+    @WireTag(BrokerMessage.PROPOSE_TAG)
     record Propose(long incarnation, List<PartitionProposal> proposals) implements BrokerMessage {}
 
     /** Answered with {@code Reply}. */

@@ -8,5 +8,18 @@ package io.epochlog.server.client;
  */
 public record ClientLimits(
         int maxRequestBytes, int maxConnections, long maxBufferedBytes, long transferTimeoutMs, long idleTimeoutMs) {
-    public static final ClientLimits DEFAULTS = new ClientLimits(16 << 20, 10_000, 192 << 20, 30_000, 600_000);
+    public static final ClientLimits DEFAULTS = new ClientLimits(16 << 20, 50_000, 192 << 20, 30_000, 600_000);
+
+    private static final int RESERVED_FILE_COUNT = 1_000;
+
+    /** Lowers {@code maxConnections} so that clients cannot take the descriptors that storage and peers need. */
+    public ClientLimits limitToOpenFiles(long maxOpenFileCount) {
+        long availableCount = maxOpenFileCount - Math.min(RESERVED_FILE_COUNT, maxOpenFileCount / 2);
+        return new ClientLimits(
+                maxRequestBytes,
+                (int) Math.min(maxConnections, availableCount),
+                maxBufferedBytes,
+                transferTimeoutMs,
+                idleTimeoutMs);
+    }
 }

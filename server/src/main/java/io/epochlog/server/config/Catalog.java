@@ -152,7 +152,7 @@ public final class Catalog {
                 "client.max.connections",
                 "maxConnections",
                 createRange("connections", 1, 1_000_000),
-                "A further connection replaces the oldest unauthenticated one, or is closed at once. Keep it below the limit on open files.");
+                "A further connection replaces the oldest unauthenticated one, or is closed at once. Capped 1,000 below the limit on open files.");
         limits.expose(
                 "client.max.buffered.bytes",
                 "maxBufferedBytes",
