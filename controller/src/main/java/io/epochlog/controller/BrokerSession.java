@@ -1,20 +1,17 @@
 package io.epochlog.controller;
 
-import java.nio.ByteBuffer;
-import java.util.Collection;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.PeerConnection;
-import java.util.LinkedHashMap;
+import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -181,5 +178,4 @@ final class BrokerSession {
             });
         });
     }
-
 }

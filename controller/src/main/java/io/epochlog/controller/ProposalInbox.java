@@ -57,7 +57,10 @@ final class ProposalInbox {
                     && message.incarnation() == incarnation) {
                 message.proposals()
                         .forEach(proposal -> proposals.put(
-                                new ProposalKey(proposal.partitionId(), proposal.getClass().getName()), proposal));
+                                new ProposalKey(
+                                        proposal.partitionId(),
+                                        proposal.getClass().getName()),
+                                proposal));
             }
         }
         return proposals.values();

@@ -1,6 +1,5 @@
 package io.epochlog.server;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
@@ -28,6 +27,7 @@ import io.epochlog.server.peer.TcpPeerNetwork;
 import io.epochlog.server.security.NodeSecurity;
 import io.epochlog.storage.StorageSettings;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -147,7 +147,8 @@ final class NodeAssembly {
                         stateLoop,
                         networkLoops,
                         config.applySettings(ClientLimits.DEFAULTS)
- .limitToOpenFiles(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount()),
+                                .limitToOpenFiles(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                                        .getMaxFileDescriptorCount()),
                         security.clientTls(),
                         metrics,
                         broker::openSession)

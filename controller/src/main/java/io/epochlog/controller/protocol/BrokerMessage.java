@@ -1,14 +1,14 @@
 package io.epochlog.controller.protocol;
 
-import java.nio.ByteBuffer;
-import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireTag;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 
