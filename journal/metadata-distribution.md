@@ -12,6 +12,12 @@ other brokers need it only to answer Metadata requests. The options were compare
 The weak case is a start of all 1,000 brokers at once: 1,000 snapshots of up to 18 MB from two standbys, about 7 s at
 10 Gbit/s each (extrapolated). If that matters, brokers should relay snapshots.
 
+Measured with 1,008 brokers, the weak case was another one. Snapshots, by then compressed from 18 MB to 7.4 MB, reached all
+brokers within about 6 s. But a topic of 4,475 partitions affects every broker, so the active controller pushed 180 KB a
+thousand times in one task, stalled for 0.4 to 1.2 s and was deposed: 43 terms and about 150 s for 100 topics. With the
+push skipped above 4 MiB, sources pausing after each MiB and deltas compressed (not measured separately), the same
+creation took about 63 s in one term. We had blamed placement and replay, which the profile barely showed.
+
 The image's index is that of the last entry that changed it. With the log's index, the WAL positions recorded each second
 would have sent a delta to every broker each second.
 
