@@ -152,7 +152,7 @@ public final class BenchRun {
             if (faults != null) {
                 faults.awaitCompletion();
             }
-            drain(clients, admin);
+            drainClients(clients, admin);
         }
         return new ShardResult(
                 context.names().runId(),
@@ -265,7 +265,7 @@ public final class BenchRun {
     }
 
     /** A shard cannot see the others' deliveries, so it reads until nothing arrives for the drain timeout. */
-    private void drain(ClientFleet clients, TopicAdmin admin) throws InterruptedException {
+    private void drainClients(ClientFleet clients, TopicAdmin admin) throws InterruptedException {
         progress.accept("draining");
         Verifier verifier = context.verifier();
         int timeoutSeconds = workload.schedule().drainTimeoutSeconds();

@@ -36,7 +36,7 @@ final class ClientFleet implements AutoCloseable {
     void startProducers() {
         selectIndexes(context.workload().topology().producerCount())
                 .forEach(index -> producers.add(new ProducerTask(context, index)));
-        distribute(producers, stockPool::startProducers, lightPool::startProducers);
+        distributeTasks(producers, stockPool::startProducers, lightPool::startProducers);
     }
 
     void startGroup(int groupIndex) {
@@ -44,7 +44,7 @@ final class ClientFleet implements AutoCloseable {
                 .mapToObj(index -> new ConsumerTask(context, groupIndex, index))
                 .toList();
         consumers.addAll(tasks);
-        distribute(tasks, stockPool::startConsumers, lightPool::startConsumers);
+        distributeTasks(tasks, stockPool::startConsumers, lightPool::startConsumers);
     }
 
     boolean hasSentEverything() {
@@ -69,7 +69,7 @@ final class ClientFleet implements AutoCloseable {
         Stream.of(lightPool, stockPool).distinct().forEach(ClientPool::close);
     }
 
-    private <T> void distribute(List<T> tasks, Consumer<List<T>> stockStarter, Consumer<List<T>> lightStarter) {
+    private <T> void distributeTasks(List<T> tasks, Consumer<List<T>> stockStarter, Consumer<List<T>> lightStarter) {
         int stockCount = Math.min(options.stockClientLimit(), tasks.size());
         try {
             if (stockCount < tasks.size()) {

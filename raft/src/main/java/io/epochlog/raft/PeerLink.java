@@ -64,11 +64,11 @@ final class PeerLink {
     void handleTick() {
         unacknowledgedIntervalCount++;
         if (inbound == null) {
-            reconnect();
+            reconnectPeer();
         } else if (++silentIntervalCount > CONNECTION_TIMEOUT_INTERVALS * timeoutMultiplier) {
             timeoutMultiplier = Math.min(2 * timeoutMultiplier, MAX_TIMEOUT_MULTIPLIER);
             inboundState = "no response";
-            reconnect();
+            reconnectPeer();
         }
         sendStatus();
     }
@@ -143,7 +143,7 @@ final class PeerLink {
         }
         // An attempt that began while the peer's host was down may be waiting for a SYN retransmission.
         if (inbound == null || incarnation != (established ? peerIncarnation : helloIncarnation)) {
-            reconnect();
+            reconnectPeer();
         }
         helloIncarnation = incarnation;
         sendStatus();
@@ -151,7 +151,7 @@ final class PeerLink {
     }
 
     /** After a failed attempt, alternates between the configured endpoint and the one that the peer advertises. */
-    private void reconnect() {
+    private void reconnectPeer() {
         if (inbound != null) {
             inbound.close();
         }
@@ -221,7 +221,7 @@ final class PeerLink {
             inbound = null;
             inboundState = reason == CloseReason.REFUSED ? "connection refused" : "connection closed";
             if (established) {
-                reconnect();
+                reconnectPeer();
             } else if (reason == CloseReason.REFUSED) {
                 listener.handleRefusal(peerId);
             }

@@ -30,7 +30,7 @@ final class DivergenceLookup {
     void start() {
         LogPosition epochEnd = findEpochEnd(consumerEpoch);
         if (epochEnd.epoch() == consumerEpoch) {
-            complete(epochEnd);
+            completeLookup(epochEnd);
         } else {
             context.metrics().lineageLookups.increment();
             requestLineage(consumerEpoch);
@@ -51,13 +51,13 @@ final class DivergenceLookup {
     private void searchLineage(int epoch, List<LineageEntry> entries) {
         if (entries.isEmpty()) {
             // The epoch never started, so no record carries it: it only bounds the consumer's true epoch.
-            complete(findEpochEnd(epoch));
+            completeLookup(findEpochEnd(epoch));
             return;
         }
         for (LineageEntry entry : entries) {
             LogPosition parentEnd = findEpochEnd(entry.parentEpoch());
             if (parentEnd.epoch() == entry.parentEpoch()) {
-                complete(new LogPosition(parentEnd.epoch(), Math.min(parentEnd.offset(), entry.startOffset())));
+                completeLookup(new LogPosition(parentEnd.epoch(), Math.min(parentEnd.offset(), entry.startOffset())));
                 return;
             }
         }
@@ -65,7 +65,7 @@ final class DivergenceLookup {
     }
 
     /** Stock clients skip to the log end on epoch -1, so "nothing in common" is reported as an empty first epoch. */
-    private void complete(LogPosition divergence) {
+    private void completeLookup(LogPosition divergence) {
         callback.accept(divergence.epoch() >= 0 ? divergence : new LogPosition(Math.max(0, consumerEpoch), 0));
     }
 

@@ -108,7 +108,7 @@ final class Leader implements Role, PartitionLeader {
     @Override
     public void append(ByteBuffer batch, Consumer<AppendResult> callback) {
         appends.submitBatch(batch, callback);
-        watch();
+        startWatching();
     }
 
     @Override
@@ -156,7 +156,7 @@ final class Leader implements Role, PartitionLeader {
         if (!started && state.isEpochStarted()) {
             startEpoch(Objects.requireNonNull(state.lastStart()));
         }
-        review();
+        reviewTimeouts();
         appends.processWaiting();
     }
 
@@ -207,7 +207,7 @@ final class Leader implements Role, PartitionLeader {
     }
 
     FollowerProgress attachFollower(BrokerIncarnation follower, Subscription subscription) {
-        watch();
+        startWatching();
         return isr.attachFollower(follower, subscription);
     }
 
@@ -217,7 +217,7 @@ final class Leader implements Role, PartitionLeader {
         if (follower.isHealthyMember()) {
             advanceHighWatermark();
         } else {
-            review();
+            reviewTimeouts();
         }
     }
 
@@ -241,13 +241,13 @@ final class Leader implements Role, PartitionLeader {
         }
     }
 
-    /** Has {@link #review} run on each tick until nothing is outstanding. */
-    void watch() {
+    /** Has {@link #reviewTimeouts} run on each tick until nothing is outstanding. */
+    void startWatching() {
         setWatched(true);
     }
 
     /** Checks every timeout, and proposes whatever change is due. */
-    void review() {
+    void reviewTimeouts() {
         if (ended) {
             return;
         }

@@ -121,7 +121,7 @@ final class LeaderSet {
         for (int brokerId : brokerIds) {
             LeaderSession session = sessions.get(brokerId);
             if (session != null) {
-                session.listLeaders().forEach(Leader::watch);
+                session.listLeaders().forEach(Leader::startWatching);
             }
         }
         reviewWatchedLeaders();
@@ -173,7 +173,7 @@ final class LeaderSet {
     }
 
     private void reviewWatchedLeaders() {
-        List.copyOf(watchedLeaders).forEach(Leader::review);
+        List.copyOf(watchedLeaders).forEach(Leader::reviewTimeouts);
     }
 
     private void sendResponses() {

@@ -29,7 +29,7 @@ final class LeadershipConfirmation {
     /** Starts the check; {@code members} is empty if the epoch has no ISR yet. */
     void start(List<FollowerProgress> members) {
         if (!leader.isServing()) {
-            complete(false);
+            completeConfirmation(false);
         } else if (members.isEmpty() || members.stream().anyMatch(member -> member.getSubscription() == null)) {
             askController();
         } else {
@@ -43,16 +43,16 @@ final class LeadershipConfirmation {
         // A follower announces its departure before it answers any later probe.
         subscription.getSession().sendProbe(() -> {
             if (!subscription.isClosed() && --missingAnswerCount == 0) {
-                complete(true);
+                completeConfirmation(true);
             }
         });
     }
 
     private void askController() {
-        leaderSet.getRefresher().refreshMetadata(this::complete);
+        leaderSet.getRefresher().refreshMetadata(this::completeConfirmation);
     }
 
-    private void complete(boolean answered) {
+    private void completeConfirmation(boolean answered) {
         if (!completed) {
             completed = true;
             if (timer != null) {

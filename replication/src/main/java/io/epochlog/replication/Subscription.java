@@ -75,7 +75,7 @@ final class Subscription {
         closed = true;
         session.removeSubscription(handle);
         progress.detachSubscription(this);
-        leader.watch();
+        leader.startWatching();
     }
 
     void handleDurablePosition(LogPosition position) {

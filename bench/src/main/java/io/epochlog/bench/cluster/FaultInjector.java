@@ -54,7 +54,7 @@ public final class FaultInjector implements AutoCloseable {
                 context.clock()
                         .sleepUntil((long) (1e6 * (context.workload().schedule().warmupSeconds() + fault.atSeconds())));
                 progress.accept("fault: " + fault.describe());
-                inject(fault);
+                injectFault(fault);
             } catch (InterruptedException e) {
                 return;
             } catch (RuntimeException e) {
@@ -64,7 +64,7 @@ public final class FaultInjector implements AutoCloseable {
         }
     }
 
-    private void inject(Fault fault) {
+    private void injectFault(Fault fault) {
         int nodeId = cluster.getBrokers().get(fault.brokerIndex()).id();
         switch (fault.action()) {
             case KILL -> cluster.killNode(nodeId);

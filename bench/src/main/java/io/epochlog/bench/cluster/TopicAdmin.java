@@ -57,7 +57,7 @@ public final class TopicAdmin implements AutoCloseable {
 
     public int getBrokerCount() {
         DescribeClusterOptions options = new DescribeClusterOptions().timeoutMs((int) CONNECT_TIMEOUT.toMillis());
-        return await(
+        return awaitResult(
                         "connect to " + bootstrapServers,
                         admin.describeCluster(options).nodes(),
                         OPERATION_TIMEOUT)
@@ -78,7 +78,7 @@ public final class TopicAdmin implements AutoCloseable {
         int topicsPerRequest = Math.max(1, PARTITIONS_PER_REQUEST / topology.getPartitionCount(0));
         for (int start = 0; start < topics.size(); start += topicsPerRequest) {
             List<NewTopic> batch = topics.subList(start, Math.min(topics.size(), start + topicsPerRequest));
-            await("create the topics", admin.createTopics(batch).all(), OPERATION_TIMEOUT);
+            awaitResult("create the topics", admin.createTopics(batch).all(), OPERATION_TIMEOUT);
         }
     }
 
@@ -94,8 +94,8 @@ public final class TopicAdmin implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + OPERATION_TIMEOUT.toNanos();
         while (true) {
             try {
-                Map<TopicPartition, ListOffsetsResult.ListOffsetsResultInfo> offsets =
-                        await("list the end offsets", admin.listOffsets(request).all(), OPERATION_TIMEOUT);
+                Map<TopicPartition, ListOffsetsResult.ListOffsetsResultInfo> offsets = awaitResult(
+                        "list the end offsets", admin.listOffsets(request).all(), OPERATION_TIMEOUT);
                 return partitions.stream()
                         .mapToLong(partition ->
                                 Objects.requireNonNull(offsets.get(partition)).offset())
@@ -113,8 +113,8 @@ public final class TopicAdmin implements AutoCloseable {
     public BitSet listPartitionsAvoiding(Set<Integer> brokerIds) {
         Workload.Topology topology = workload.topology();
         List<String> topicNames = listTopicNames();
-        Map<String, TopicDescription> descriptions =
-                await("describe the topics", admin.describeTopics(topicNames).allTopicNames(), OPERATION_TIMEOUT);
+        Map<String, TopicDescription> descriptions = awaitResult(
+                "describe the topics", admin.describeTopics(topicNames).allTopicNames(), OPERATION_TIMEOUT);
         BitSet partitionIndexes = new BitSet();
         for (int index = 0; index < topology.partitionCount(); index++) {
             List<Node> replicas = Objects.requireNonNull(
@@ -140,12 +140,12 @@ public final class TopicAdmin implements AutoCloseable {
                         .toList())
                 .all();
         List<String> topicNames = listTopicNames();
-        await(
+        awaitResult(
                 "delete the topics " + names.getTopicName(0) + " to " + topicNames.getLast(),
                 admin.deleteTopics(topicNames).all(),
                 DELETE_TIMEOUT);
         try {
-            await("delete the groups", groupDeletion, DELETE_TIMEOUT);
+            awaitResult("delete the groups", groupDeletion, DELETE_TIMEOUT);
         } catch (BenchException e) {
             // A member whose leave request was lost remains until its session timeout.
             if (!(e.getCause() instanceof GroupNotEmptyException)) {
@@ -159,7 +159,7 @@ public final class TopicAdmin implements AutoCloseable {
         admin.close(Duration.ZERO);
     }
 
-    private static <T> T await(String operation, KafkaFuture<T> future, Duration timeout) {
+    private static <T> T awaitResult(String operation, KafkaFuture<T> future, Duration timeout) {
         try {
             return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {

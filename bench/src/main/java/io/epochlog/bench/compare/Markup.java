@@ -13,7 +13,7 @@ final class Markup {
     @FormatMethod
     void append(String format, Object... arguments) {
         Object[] escaped = Arrays.stream(arguments)
-                .map(argument -> argument instanceof String string ? escape(string) : argument)
+                .map(argument -> argument instanceof String string ? escapeText(string) : argument)
                 .toArray();
         text.append(String.format(Locale.ROOT, format, escaped)).append('\n');
     }
@@ -33,7 +33,7 @@ final class Markup {
         return text.toString();
     }
 
-    private static String escape(String string) {
+    private static String escapeText(String string) {
         return string.replace("&", "&amp;")
                 .replace("<", "&lt;")
                 .replace(">", "&gt;")

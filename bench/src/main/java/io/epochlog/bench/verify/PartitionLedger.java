@@ -154,7 +154,7 @@ final class PartitionLedger {
             violations.report(
                     identity.sequence() == lastSequence ? ViolationKind.DUPLICATE : ViolationKind.ORDER,
                     partitionIndex,
-                    "offset " + offset + " holds " + describe(identity) + " after its sequence " + lastSequence);
+                    "offset " + offset + " holds " + describeRecord(identity) + " after its sequence " + lastSequence);
         }
     }
 
@@ -162,11 +162,11 @@ final class PartitionLedger {
         violations.report(
                 ViolationKind.REPLACED,
                 partitionIndex,
-                "offset " + offset + " was " + observation + " " + describe(identity)
+                "offset " + offset + " was " + observation + " " + describeRecord(identity)
                         + " but held another record before");
     }
 
-    private static String describe(RecordIdentity identity) {
+    private static String describeRecord(RecordIdentity identity) {
         return "producer " + identity.producerIndex() + " sequence " + identity.sequence();
     }
 }

@@ -103,7 +103,7 @@ public final class ShardMerger {
             if (previous.count() == 0) {
                 deliveredInFull.add(blockIndex, checksum.count(), checksum.sum());
             } else if (checksum.count() > 0 && !checksum.equals(previous)) {
-                report(ViolationKind.REPLACED, blockIndex, "were delivered differently to two shards");
+                reportViolation(ViolationKind.REPLACED, blockIndex, "were delivered differently to two shards");
             }
         }
 
@@ -126,11 +126,11 @@ public final class ShardMerger {
             FingerprintTable.BlockChecksum expected = acknowledged.getChecksum(blockIndex);
             // A block with fewer entries is covered by the checks of coverage and record count.
             if (delivered.count() >= recordCount && expected.count() >= recordCount && !delivered.equals(expected)) {
-                report(ViolationKind.REPLACED, blockIndex, "hold other records than were acknowledged");
+                reportViolation(ViolationKind.REPLACED, blockIndex, "hold other records than were acknowledged");
             }
         }
 
-        private void report(ViolationKind kind, int blockIndex, String detail) {
+        private void reportViolation(ViolationKind kind, int blockIndex, String detail) {
             int firstOffset = blockIndex * FingerprintTable.BLOCK_SIZE;
             int lastOffset = Math.min(endOffset, firstOffset + FingerprintTable.BLOCK_SIZE) - 1;
             violations.report(kind, partitionIndex, "offsets " + firstOffset + " to " + lastOffset + " " + detail);

@@ -191,7 +191,7 @@ public final class Verifier {
             checkPosition(offset);
             RecordIdentity identity = codec.decode(partitionIndex, key, value);
             if (identity == null) {
-                report(ViolationKind.CORRUPT, "received a changed or foreign record at offset " + offset);
+                reportViolation(ViolationKind.CORRUPT, "received a changed or foreign record at offset " + offset);
                 return null;
             }
             boolean isFirst = ledgers[partitionIndex].recordDelivery(
@@ -202,18 +202,18 @@ public final class Verifier {
 
         private void checkPosition(long offset) {
             if (nextOffset < 0 && offset < committedOffset) {
-                report(
+                reportViolation(
                         ViolationKind.COMMIT_LOST,
                         "resumed at offset " + offset + " after committing " + committedOffset);
             } else if (nextOffset >= 0 && offset != nextOffset) {
-                report(
+                reportViolation(
                         offset > nextOffset ? ViolationKind.GAP : ViolationKind.DUPLICATE,
                         "received offset " + offset + " after offset " + (nextOffset - 1));
             }
             nextOffset = offset + 1;
         }
 
-        private void report(ViolationKind kind, String detail) {
+        private void reportViolation(ViolationKind kind, String detail) {
             violations.report(kind, partitionIndex, "group " + groupIndex + " " + detail);
         }
     }
