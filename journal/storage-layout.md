@@ -78,3 +78,7 @@ holes below the log start would remove that limit, but producer state is rebuilt
 
 A report that `retention.bytes=1` did not trim a tiny log was not a defect: the limit is a lower bound, so the last batch
 stays. Of three one-record batches, two were gone within the 3 s that the check waited.
+
+Restarting the brokers on those full disks showed a deadlock. A follower granted no credit while its disk was full, so a
+new session had none; epoch starts wait for credit, so no epoch committed; and reads and retention wait for that. A session
+now always gets its first window. A follower that has used it up still cannot take an epoch start until it reconnects.

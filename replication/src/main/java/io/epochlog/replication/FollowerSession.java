@@ -229,12 +229,15 @@ final class FollowerSession {
             departures.clear();
         }
 
-        /** Raises the limits unless the disk is behind or full, and returns whether they changed. */
+        /**
+         * Raises the limits unless the disk is behind or full, and returns whether they changed. A full disk still grants
+         * a session's first window, from its reserve: epoch starts need credit, and reads and retention need those.
+         */
         private boolean grantCredit() {
             long newLiveLimit = durableLiveBytes + context.settings().liveWindowBytes();
             long newCatchUpLimit = durableCatchUpBytes + context.settings().catchUpWindowBytes();
             if ((newLiveLimit == liveLimitBytes && newCatchUpLimit == catchUpLimitBytes)
-                    || context.store().isDiskFull()) {
+                    || (context.store().isDiskFull() && liveLimitBytes > 0)) {
                 return false;
             }
             if (context.store().isBacklogged()) {

@@ -6,6 +6,11 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.replication.protocol.FollowerMessage;
+import io.epochlog.storage.StorageSettings;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +49,28 @@ final class BackpressureTest {
         scenario.runForMs(500);
         assertThat(scenario.listIsr()).containsExactly(A, B);
         assertThat(scenario.getHighWatermark(A)).isEqualTo(11);
+    }
+
+    @Test
+    void brokersThatRestartOnFullDisksCommitTheNextEpoch() throws IOException {
+        for (int brokerId : List.of(A, B, C)) {
+            scenario.stopBroker(brokerId);
+            SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+            // The reserve is at most an eighth of the disk.
+            long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+            disk.replaceFile("quarantine/padding", ByteBuffer.allocate(Math.toIntExact(8 * reserveBytes)));
+            disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes - 1);
+        }
+        scenario.startBrokers(A, B, C);
+        scenario.electLeader(2, B, A, C);
+
+        scenario.runForMs(1_000);
+
+        assertThat(List.of(A, B, C)).allMatch(scenario::isDiskFull);
+        assertThat(scenario.isEpochCommitted(B, Scenario.PARTITION_ID))
+                .as("epoch 2 is committed")
+                .isTrue();
+        assertThat(scenario.getHighWatermark(B)).isEqualTo(10);
     }
 
     @Test

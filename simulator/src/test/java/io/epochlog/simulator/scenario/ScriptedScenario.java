@@ -113,6 +113,10 @@ final class ScriptedScenario extends Scenario {
         waitUntil(replicas::isServing);
     }
 
+    boolean isDiskFull(int brokerId) {
+        return getBroker(brokerId).store().isDiskFull();
+    }
+
     void stopBroker(int brokerId) {
         getNode(brokerId).losePower();
         controller.markDead(brokerId);
