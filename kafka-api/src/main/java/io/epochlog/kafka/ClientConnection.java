@@ -20,6 +20,14 @@ public interface ClientConnection {
         return 0;
     }
 
+    /**
+     * Returns whether the responses of all connections that wait to be serialized are so large that no further large one
+     * should be built. The backlog clears whether or not clients read.
+     */
+    default boolean isTransportBacklogged() {
+        return false;
+    }
+
     /** Stops or resumes reading. Requests that were already read can still arrive. */
     void setReadingPaused(boolean paused);
 

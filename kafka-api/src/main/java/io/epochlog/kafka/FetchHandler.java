@@ -19,6 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class FetchHandler {
     private static final short FIRST_VERSION_WITH_HINTS = 16;
+    private static final long BACKLOG_RETRY_MS = 2;
     private static final long MAX_WAIT_MS = 30_000;
     /**
      * A consumer that looked up a position is about to add a partition to its requests, as after a failover, and cannot
@@ -108,6 +109,12 @@ final class FetchHandler {
 
     private void readRecords(
             Exchange exchange, FetchRequestData request, FetchResponseData response, List<PartitionFetch> partitions) {
+        if (exchange.getSession().isTransportBacklogged()) {
+            deadlines.scheduleTask(
+                    deadlines.getNowMs() + BACKLOG_RETRY_MS,
+                    () -> readRecords(exchange, request, response, partitions));
+            return;
+        }
         int maxBytes = Math.clamp(request.maxBytes(), 1, context.settings().maxFetchBytes());
         new FetchReader(
                         context.diskReads(),

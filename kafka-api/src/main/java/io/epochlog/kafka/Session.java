@@ -78,6 +78,10 @@ final class Session implements ClientSession {
         return unansweredBytes;
     }
 
+    boolean isTransportBacklogged() {
+        return connection.isTransportBacklogged();
+    }
+
     long getFetchQueueDelayNanos() {
         return connection.getFetchQueueDelayNanos();
     }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * for {@link #runOnNetworkLoop}. Enforces the timeouts and this loop's share of the limit on buffered bytes.
  */
 final class ClientLoop {
+    private static final long MAX_UNSERIALIZED_BYTES = 8 << 20;
     private static final long MAX_SWEEP_INTERVAL_MS = 1000;
 
     private final IoLoop loop;
@@ -28,6 +30,7 @@ final class ClientLoop {
     private final @Nullable HandOff fromStateLoop;
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private final Queue<Runnable> blockedTasks = new ArrayDeque<>();
+    private final AtomicLong unserializedBytes = new AtomicLong();
     private long bufferedBytes;
 
     ClientLoop(
@@ -87,6 +90,16 @@ final class ClientLoop {
 
     void removeSocket(ClientSocket socket) {
         sockets.remove(socket);
+    }
+
+    /** Counts responses from their creation until a socket has serialized or dropped them. Thread-safe. */
+    void addUnserializedBytes(long byteCount) {
+        unserializedBytes.addAndGet(byteCount);
+    }
+
+    /** Thread-safe. */
+    boolean isBacklogged() {
+        return unserializedBytes.get() > MAX_UNSERIALIZED_BYTES;
     }
 
     void addBufferedBytes(long byteCount) {

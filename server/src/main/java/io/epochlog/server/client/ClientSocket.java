@@ -123,6 +123,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
     /** Queues responses for a later turn: writing all that one commit releases would delay the next commit. */
     void queueResponses(List<ResponseFrame> newResponses, int sizeBytes) {
         if (closed) {
+            owner.addUnserializedBytes(-sizeBytes);
             return;
         }
         if (responses.isEmpty()) {
@@ -155,8 +156,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
             return;
         }
         Invariants.checkState(!target.hasRemaining(), "responses are shorter than their sizeBytes=%d", totalBytes);
-        responses.clear();
-        responseBytes = 0;
+        releaseResponses();
         ChannelFuture write = channel.writeAndFlush(output.writerIndex(totalBytes));
         if (write.isDone()) {
             handleWriteEnd(totalBytes);
@@ -165,6 +165,12 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
             updateFlowControl();
             owner.enforceBufferLimit();
         }
+    }
+
+    private void releaseResponses() {
+        owner.addUnserializedBytes(-responseBytes);
+        responses.clear();
+        responseBytes = 0;
     }
 
     void closeAfterResponses() {
@@ -181,7 +187,7 @@ final class ClientSocket extends ChannelInboundHandlerAdapter {
         closing = true;
         closed = true;
         requests.clear();
-        responses.clear();
+        releaseResponses();
         framer.discardIncompleteRequest();
         owner.addBufferedBytes(-accountedBytes);
         accountedBytes = 0;

@@ -77,6 +77,7 @@ final class SessionLink implements ClientConnection {
         int sizeBytes = response.getSizeBytes();
         responses.add(response);
         responseBytes = Math.addExact(responseBytes, sizeBytes);
+        clientLoop.addUnserializedBytes(sizeBytes);
         addUnsentBytes(sizeBytes);
     }
 
@@ -101,6 +102,11 @@ final class SessionLink implements ClientConnection {
 
     void rejectClient(String reason) {
         clientLoop.runOnNetworkLoop(() -> clientLoop.rejectSocket(socket, reason));
+    }
+
+    @Override
+    public boolean isTransportBacklogged() {
+        return clientLoop.isBacklogged();
     }
 
     @Override

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 
 /** Starts a node's threads that have no sockets. */
 public record WorkerThreads(Consumer<Throwable> failureHandler) implements NodeRuntime.ThreadSource {
-    /** Such a thread gets about a tenth of a core that an ordinary thread competes for. */
-    private static final int BACKGROUND_NICE_INCREMENT = 10;
+    /** Such a thread gets over a quarter of a contended core; with less, checkpoints fall behind on one core. */
+    private static final int BACKGROUND_NICE_INCREMENT = 4;
 
     @Override
     public EventLoop startLoop(String threadName) {
