@@ -60,6 +60,11 @@ of every byte, which is what loses the large-batch workloads.
 - *A lagging follower is a stalled one.* Under a 12-fold burst, followers withheld credit during checkpoints and left the
   ISR 5,030 times. A follower that still syncs promptly now gets 3 s: 150 shrinks on one broker in a shared rerun. It is not zero.
 - The first benchmark runs blamed the broker for what was the clients' JIT compiler starving behind 2,000 threads.
+- *Queueing responses is free.* Once writes waited for a turn, 60 consumers that never read had 360 MB of responses on the
+  heap before any was counted, and a test broker ran out of memory. A Fetch now waits while 8 MiB are unserialized.
+- *Background threads should get as little as possible.* With nice 10, a one-core broker at the full rate had 780 ISR
+  shrinks. They now run at nice 4. One run at 8,000 msg/s on one core then had no shrink, but still a p99 of 1.2 s. The C2
+  compiler sharing the only core is the suspect; that is not confirmed.
 
 ## Not tried
 
