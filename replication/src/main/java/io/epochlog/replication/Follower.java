@@ -132,7 +132,7 @@ final class Follower implements Role {
                 phase = new Stopped();
                 LOG.error(
                         "Stopped replica of partition={}: the leader of epoch={} diverges at offset={}, below highWatermark={},"
-                                + " and no election was forced. The data is kept.",
+                                + " and no election was forced since. The data is kept.",
                         log.getPartitionId(),
                         getEpoch(),
                         position.offset(),
@@ -142,8 +142,8 @@ final class Follower implements Role {
             context.metrics().committedTruncations.increment();
         }
         context.metrics().truncations.increment();
-        boolean quarantine =
-                log.getEpochHistory().getLastEpoch() < Math.max(state.lastForcedEpoch(), state.lastRecoveryEpoch());
+        boolean quarantine = log.getEpochHistory().findEpochAt(position.offset())
+                < Math.max(state.lastForcedEpoch(), state.lastRecoveryEpoch());
         LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), log.getEndPosition(), position);
         if (position.offset() < log.getLogStartOffset()) {
             log.installSnapshot(LogSnapshot.EMPTY, quarantine, beginRewrite());
@@ -152,9 +152,12 @@ final class Follower implements Role {
         }
     }
 
-    /** R9: only a forced election can remove committed records. */
+    /**
+     * R9: only a forced election can remove committed records, and only those written before it. The log's last epoch
+     * does not tell: a former ISR member can start a later epoch on its old log before the forced epoch commits.
+     */
     private boolean mayTruncateCommitted() {
-        return log.getEpochHistory().getLastEpoch() < state.lastForcedEpoch();
+        return log.getEpochHistory().findEpochAt(log.getHighWatermark() - 1) < state.lastForcedEpoch();
     }
 
     private Runnable beginRewrite() {

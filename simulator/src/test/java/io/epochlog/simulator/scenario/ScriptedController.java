@@ -42,6 +42,7 @@ final class ScriptedController {
     private final List<PartitionProposal> heldProposals = new ArrayList<>();
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean holdingProposals;
+    private int lastForcedEpoch = -1;
 
     ScriptedController(Simulation simulation, int partitionCount) {
         this.simulation = simulation;
@@ -86,9 +87,15 @@ final class ScriptedController {
             int version = previous == null ? 0 : previous.version() + 1;
             records.add(new MetadataRecord.PutPartition(
                     partitionId,
-                    new PartitionState(REPLICAS, List.of(), isr.getFirst(), epoch, version, isr, null, -1, -1, 0)));
+                    new PartitionState(
+                            REPLICAS, List.of(), isr.getFirst(), epoch, version, isr, null, lastForcedEpoch, -1, 0)));
         }
         commitRecords(records);
+    }
+
+    /** Takes effect with the next election. */
+    void setLastForcedEpoch(int epoch) {
+        lastForcedEpoch = epoch;
     }
 
     /** Keeps the broker's image as it is. */
@@ -147,7 +154,7 @@ final class ScriptedController {
                         state.version() + 1,
                         isr,
                         lastStart,
-                        -1,
+                        state.lastForcedEpoch(),
                         -1,
                         0))));
     }

@@ -245,6 +245,35 @@ final class TruncationHazardsTest {
                 .isEqualTo("offset=0");
     }
 
+    /** B was elected in epoch 3 before it had followed the forced leader A, and committed nothing. */
+    @ParameterizedTest
+    @ValueSource(longs = {4, 10})
+    void r09FollowerThatLedAfterAForcedElectionQuarantinesItsOldRecords(long highWatermark) {
+        scenario.startBroker(A, "1:[0,6) 2:[6,6)", 6);
+        scenario.startBroker(B, "1:[0,10) 3:[10,10)", highWatermark);
+        scenario.controller.setLastForcedEpoch(2);
+
+        scenario.electLeader(4, A, B);
+
+        scenario.awaitLog("1:[0,6) 2:[6,6) 4:[6,6)", A, B);
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_quarantines_total"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void r09FollowerKeepsRecordsCommittedSinceTheForcedElection() {
+        scenario.startBroker(A, "1:[0,4)", 4);
+        scenario.startBroker(B, "1:[0,6) 2:[6,7)", 7);
+        scenario.controller.setLastForcedEpoch(2);
+
+        scenario.electLeader(3, A, B);
+        scenario.runForMs(5_000);
+
+        scenario.awaitLog("1:[0,6) 2:[6,7)", B);
+        assertThat(scenario.getNode(B).getMetrics().readGauge("stopped_replicas"))
+                .isEqualTo(1);
+    }
+
     private void startH3Logs() {
         scenario.startBroker(A, "1:[0,21) 3:[21,30)", 11);
         scenario.startBroker(B, "1:[0,11) 2:[11,16)", 11);
