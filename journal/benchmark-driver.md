@@ -79,6 +79,8 @@ Stock clients at 50,000 messages a second on an otherwise idle machine, 26 cores
 **Wrong guesses: the KIP-848 consumer's second thread, and a starved JIT compiler.** Only the collector mattered.
 Shenandoah completed another run at 12,000 messages a second, and the cause of its freeze is unknown. The parallel
 collector's pauses count as cluster latency and show in the send delay, whose p99 reached 1 s in one run.
+A safepoint log with an 8 GiB young generation showed pauses of 40 to 125 ms every few seconds, so stock clients in one
+JVM can hardly show a p99 of 50 ms at this rate, whatever the broker does. Several client processes were not tried.
 
 ## Broker variants
 
