@@ -83,5 +83,10 @@ public final class BrokerNode {
         public long getWalStallMs() {
             return store.getWalStallMs();
         }
+
+        @Override
+        public boolean isDiskFull() {
+            return store.isDiskFull();
+        }
     }
 }

@@ -130,7 +130,9 @@ final class BrokerSession {
         identity = sender;
         pushedIndex = Math.max(pushedIndex, heartbeat.imageIndex());
         pushedBytes = 0;
-        controller.getDetector().recordHeartbeat(broker, heartbeat.walPosition(), heartbeat.walStallMs());
+        controller
+                .getDetector()
+                .recordHeartbeat(broker, heartbeat.walPosition(), heartbeat.walStallMs(), heartbeat.diskFull());
         if (firstHeartbeat) {
             inbox.clearMessages();
             pushDeltas();

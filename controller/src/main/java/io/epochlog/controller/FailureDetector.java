@@ -90,7 +90,7 @@ final class FailureDetector {
         graceEndMs = Math.max(graceEndMs, observedMs + settings.sessionTimeoutMs() / 2);
     }
 
-    void recordHeartbeat(BrokerState broker, WalPosition walPosition, long walStallMs) {
+    void recordHeartbeat(BrokerState broker, WalPosition walPosition, long walStallMs, boolean diskFull) {
         Health health = findHealth(broker);
         if (health == null) {
             return;
@@ -102,6 +102,7 @@ final class FailureDetector {
         health.lastHeardMs = observedMs;
         health.ended = false;
         health.walStallMs = walStallMs;
+        health.diskFull = diskFull;
         if (isStalling(health)) {
             // The next write must have time to stall too before the disk counts as healthy.
             health.healthySinceMs = observedMs + settings.walStallTimeoutMs() / 2;
@@ -180,6 +181,12 @@ final class FailureDetector {
         Health health = healthByBroker.get(brokerId);
         return health != null
                 && (isFailing(health) || observedMs - health.lastHandOverMs < settings.sessionTimeoutMs());
+    }
+
+    /** A broker with a full disk stays live, because it serves reads and applies retention. */
+    boolean isDiskFull(int brokerId) {
+        Health health = healthByBroker.get(brokerId);
+        return health != null && health.diskFull;
     }
 
     boolean isHealthyFor(int brokerId, long durationMs) {
@@ -264,6 +271,7 @@ final class FailureDetector {
         private long heartbeatCount;
         private long walStallMs;
         private @Nullable WalPosition walPosition;
+        private boolean diskFull;
         private boolean probing;
         private boolean ended;
         private boolean stopping;

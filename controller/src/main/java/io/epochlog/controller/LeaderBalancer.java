@@ -36,6 +36,7 @@ final class LeaderBalancer {
             if (moveCounts.getOrDefault(preferredId, 0) < settings.movesPerBroker()
                     && partition.isEpochStarted()
                     && detector.isHealthyFor(preferredId, settings.delayMs())
+                    && !detector.isDiskFull(preferredId)
                     && moveToPreferred(batch, cursor)) {
                 moveCounts.merge(preferredId, 1, Integer::sum);
             }

@@ -60,11 +60,30 @@ final class ProposalHandler {
             case PartitionProposal.HandOver handOver -> {
                 if (fromLeader
                         && handOver.epoch() == partition.epoch()
-                        && elections.moveLeadership(batch, partitionId, _ -> true)) {
+                        && handOverLeadership(batch, handOver, sender)) {
                     detector.recordHandOver(sender);
                 }
             }
         }
+    }
+
+    /**
+     * A leader with a full disk is replaced only if two other members have space. With fewer, writes are refused under
+     * any leader, and a new epoch might not commit, which would stop reads and retention too.
+     */
+    private boolean handOverLeadership(
+            WriteBatch batch, PartitionProposal.HandOver handOver, BrokerIncarnation leader) {
+        PartitionId partitionId = handOver.partitionId();
+        if (!handOver.diskFull()) {
+            return elections.moveLeadership(batch, partitionId, _ -> true);
+        }
+        List<Integer> writableBrokerIds =
+                LeaderElections.listCleanCandidates(batch.getImage(), batch.getPartition(partitionId)).stream()
+                        .map(BrokerIncarnation::brokerId)
+                        .filter(brokerId -> brokerId != leader.brokerId() && !detector.isDiskFull(brokerId))
+                        .toList();
+        return writableBrokerIds.size() >= 2
+                && elections.moveLeadership(batch, partitionId, writableBrokerIds::contains);
     }
 
     /** R3: an epoch starts once, with the leader's current pair and otherwise only recorded pairs. */

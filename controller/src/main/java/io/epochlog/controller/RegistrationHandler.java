@@ -96,7 +96,7 @@ final class RegistrationHandler {
                 session.sendStatus();
                 return;
             }
-            controller.getDetector().recordHeartbeat(broker, message.report().walPosition(), 0);
+            controller.getDetector().recordHeartbeat(broker, message.report().walPosition(), 0, false);
             session.sendMessage(new ControllerMessage.Registered(
                     message.sequence(),
                     Objects.requireNonNull(state.getImage().getClusterId()),

@@ -65,7 +65,7 @@ class MessageFuzzTest {
     void controllerSurvivesMutatedMessagesOfRegisteredBroker() {
         TestBroker broker = cluster.getBroker(1);
         ByteBuffer heartbeat = BrokerMessage.CODEC.encode(
-                new BrokerMessage.Heartbeat(broker.clusterId, 1, 0, 0, broker.walPosition, 0));
+                new BrokerMessage.Heartbeat(broker.clusterId, 1, 0, 0, broker.walPosition, 0, false));
         broker.node.kill();
         PeerNetwork network = broker.node.start().network();
         List<ControllerMessage> answers = new ArrayList<>();
@@ -119,7 +119,7 @@ class MessageFuzzTest {
                                 partitionId, state.version(), new LineageEntry(state.epoch(), 0, -1), state.isr()),
                         new PartitionProposal.ChangeIsr(partitionId, state.epoch(), state.version(), state.isr()),
                         new PartitionProposal.ReportPosition(partitionId, state.epoch(), LogPosition.EMPTY),
-                        new PartitionProposal.HandOver(partitionId, state.epoch()))));
+                        new PartitionProposal.HandOver(partitionId, state.epoch(), false))));
         messages.add(new BrokerMessage.Register(
                 topicId,
                 1,

@@ -81,11 +81,11 @@ class ProposalTest {
 
     @Test
     void handsOverOnlyInTheCurrentEpoch() {
-        sendProposal(1, new PartitionProposal.HandOver(partitionId, 0));
+        sendProposal(1, new PartitionProposal.HandOver(partitionId, 0, false));
         assertThat(getState().leader()).isEqualTo(B);
-        sendProposal(2, new PartitionProposal.HandOver(partitionId, 0));
+        sendProposal(2, new PartitionProposal.HandOver(partitionId, 0, false));
         assertThat(getState().leader()).isEqualTo(B);
-        sendProposal(2, new PartitionProposal.HandOver(partitionId, 1));
+        sendProposal(2, new PartitionProposal.HandOver(partitionId, 1, false));
         assertThat(getState().leader()).isEqualTo(C);
     }
 
@@ -104,8 +104,8 @@ class ProposalTest {
     void h24KeepsLineageOfAbandonedEpochsAcrossSnapshotsAndRestarts() {
         cluster.getBroker(2).positions.put(partitionId, new LogPosition(0, 5));
         cluster.getBroker(3).positions.put(partitionId, new LogPosition(0, 10));
-        sendProposal(1, new PartitionProposal.HandOver(partitionId, 0));
-        sendProposal(2, new PartitionProposal.HandOver(partitionId, 1));
+        sendProposal(1, new PartitionProposal.HandOver(partitionId, 0, false));
+        sendProposal(2, new PartitionProposal.HandOver(partitionId, 1, false));
         for (int index = 0; index < 40; index++) {
             assertThat(cluster.sendRequest(new ControllerRequest.AllocateProducerIds()))
                     .isEqualTo(new ControllerReply.ProducerIdBlock(index * 1_000L, 1_000));

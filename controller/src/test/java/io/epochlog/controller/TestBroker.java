@@ -108,6 +108,11 @@ final class TestBroker implements BrokerDiskStatus {
         return walStallMs;
     }
 
+    @Override
+    public boolean isDiskFull() {
+        return false;
+    }
+
     private void sendProposals() {
         if (getIdentity() == null) {
             return;

@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
@@ -12,6 +13,8 @@ import java.util.function.Consumer;
 
 /** A leader's batches from arrival to acknowledgement: admission (R4), deduplication (P4) and commit (R5). */
 final class AppendQueue {
+    private static final long HAND_OVER_INTERVAL_MS = 500;
+
     /** A batch that is neither committed nor refused by then gets a retriable error. */
     private static final long APPEND_TIMEOUT_MS = 4_000;
 
@@ -22,6 +25,7 @@ final class AppendQueue {
     private final Deque<PendingAcknowledgement> pendingAcknowledgements = new ArrayDeque<>(2);
     private boolean loadingProducer;
     private long commitLatencyMs;
+    private long nextHandOverMs = Long.MIN_VALUE;
 
     AppendQueue(LeaderSet leaderSet, Leader leader) {
         this.leaderSet = leaderSet;
@@ -153,6 +157,7 @@ final class AppendQueue {
             return;
         }
         if (context.store().isDiskFull()) {
+            requestHandOver();
             waiting.callback().accept(createRefusal(Status.DISK_FULL));
             return;
         }
@@ -163,6 +168,17 @@ final class AppendQueue {
         context.metrics().appendedRecords.add(offsetCount);
         leader.handleAppend();
         awaitCommit(waiting, baseOffset + offsetCount, new AppendResult(Status.COMMITTED, baseOffset));
+    }
+
+    /** P5: asks for a leader whose disk has space. */
+    private void requestHandOver() {
+        long nowMs = context.clock().getActiveMs();
+        if (nowMs >= nextHandOverMs) {
+            nextHandOverMs = nowMs + HAND_OVER_INTERVAL_MS;
+            context.proposals()
+                    .sendOnce(
+                            new PartitionProposal.HandOver(leader.getLog().getPartitionId(), leader.getEpoch(), true));
+        }
     }
 
     private void awaitCommit(WaitingBatch waiting, long requiredOffset, AppendResult result) {

@@ -216,7 +216,7 @@ final class InSyncSet {
                         .allMatch(follower -> follower.getSilenceMs(nowMs)
                                 > context.settings().stallTimeoutMs() * 3 / 2)
                 && followers.stream().anyMatch(follower -> follower.recorded && image.isLive(follower.getIdentity()))) {
-            context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch()));
+            context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch(), false));
         }
     }
 

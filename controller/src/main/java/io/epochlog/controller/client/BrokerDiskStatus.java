@@ -9,4 +9,7 @@ public interface BrokerDiskStatus {
 
     /** Returns how long the WAL write in progress has taken, or 0 if there is none. */
     long getWalStallMs();
+
+    /** Returns whether the broker refuses records for lack of space. */
+    boolean isDiskFull();
 }

@@ -154,7 +154,8 @@ public final class ControllerClient implements ControllerChannel {
                     runtime.loop().getMonotonicMs(),
                     replica.getReceivedIndex(),
                     diskStatus.getDurableWalPosition(),
-                    diskStatus.getWalStallMs()));
+                    diskStatus.getWalStallMs(),
+                    diskStatus.isDiskFull()));
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
                     processId, sequence, links.getStatedIncarnation(), profile, attempt.report()));

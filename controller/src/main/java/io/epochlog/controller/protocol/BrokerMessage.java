@@ -41,7 +41,13 @@ public sealed interface BrokerMessage {
     /** Answered with {@code HeartbeatAck}. Proposals and requests are accepted only after a valid heartbeat. */
     @WireTag(3)
     record Heartbeat(
-            UUID clusterId, long incarnation, long sentMs, long imageIndex, WalPosition walPosition, long walStallMs)
+            UUID clusterId,
+            long incarnation,
+            long sentMs,
+            long imageIndex,
+            WalPosition walPosition,
+            long walStallMs,
+            boolean diskFull)
             implements BrokerMessage {}
 
     @WireTag(BrokerMessage.PROPOSE_TAG)

@@ -34,7 +34,7 @@ public sealed interface PartitionProposal {
     @WireTag(3)
     record ReportPosition(PartitionId partitionId, int epoch, LogPosition position) implements PartitionProposal {}
 
-    /** The leader of {@code epoch} reaches none of its followers, and asks that another live ISR member lead. */
+    /** The leader of {@code epoch} reaches none of its followers or has a full disk, and asks that another live ISR member lead. */
     @WireTag(4)
-    record HandOver(PartitionId partitionId, int epoch) implements PartitionProposal {}
+    record HandOver(PartitionId partitionId, int epoch, boolean diskFull) implements PartitionProposal {}
 }

@@ -1,0 +1,71 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.storage.StorageSettings;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+/** A leader whose disk is full hands over, unless no other leader could accept writes either. */
+final class FullDiskTest {
+    private static final long TIMEOUT_MS = 5_000;
+
+    private final ClusterScenario scenario = new ClusterScenario();
+
+    @Test
+    void acceptsWritesWithinFiveSecondsOfFullLeaderDisk() throws IOException {
+        fillDisks(A);
+        long deadlineMs = scenario.simulation.getNowMs() + TIMEOUT_MS;
+
+        while (scenario.getLeaderId() == A && scenario.simulation.getNowMs() < deadlineMs) {
+            sendRecordToLeader();
+        }
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 1);
+
+        assertThat(scenario.simulation.getNowMs()).isLessThan(deadlineMs);
+    }
+
+    @Test
+    void keepsLeaderIfOnlyOneMemberHasSpace() throws IOException {
+        fillDisks(A, C);
+        int epoch = scenario.getState().epoch();
+
+        for (int attempt = 0; attempt < 50; attempt++) {
+            sendRecordToLeader();
+        }
+
+        assertThat(scenario.getState().epoch()).isEqualTo(epoch);
+    }
+
+    /** Free space is measured after writes, so it commits records until the brokers report a full disk. */
+    private void fillDisks(int... brokerIds) throws IOException {
+        for (int index = brokerIds.length - 1; index >= 0; index--) {
+            int brokerId = brokerIds[index];
+            SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+            long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+            disk.replaceFile("quarantine/padding", ByteBuffer.allocate(Math.toIntExact(8 * reserveBytes)));
+            disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes - 1);
+            for (int attempt = 0; attempt < 50 && !isDiskFull(brokerId); attempt++) {
+                sendRecordToLeader();
+            }
+            assertThat(isDiskFull(brokerId))
+                    .as("disk of brokerId=%d is full", brokerId)
+                    .isTrue();
+        }
+    }
+
+    private boolean isDiskFull(int brokerId) {
+        return scenario.getNode(brokerId).getMetrics().readGauge("storage_disk_full") == 1;
+    }
+
+    private void sendRecordToLeader() {
+        scenario.sendRecords(scenario.getLeaderId(), 1);
+        scenario.runForMs(100);
+    }
+}
