@@ -106,3 +106,80 @@ Four are as strict as before or stricter. The fifth was weaker than necessary, a
 | Compare epoch histories | Stricter: it covers offsets whose batches the checker never saw. It trusts the product's histories, but batch bytes, which include the epoch, are still compared. |
 | Replace a half-open connection | The 5 s limit is unchanged, and a connection to a paused or isolated broker still costs its timeout. It omits a real client's reconnect backoff, about 50 ms. |
 | A forced leader's fetch is unconfirmed | **Weaker than necessary.** It also exempted the first forced election, before which no prefix is void: such a leader could have served uncommitted or different bytes unnoticed. The exemption now needs an earlier forced election. Seed 1,054,496, the false report, still passes at that commit with the tightened check. |
+
+## Repetition on the final code, with TLS
+
+Two clusters of the same machine sizes and load ran side by side, with mutual TLS between nodes. Clients used a
+certificate (runs 7, 10, 12) or SCRAM over TLS (8, 9, 11), as a super user, so no ACL was evaluated. Runs 8, 10 and 12 had a
+fifth broker, 8 MiB checkpoints and 1 MiB segments; the others had defaults. Runs 10 and 12 had a stall limit of 60 s.
+Runs 11 and 12 used the code of 14f95e3 before it was formatted and committed.
+
+| Run | Commit | Faults, each with its longest stall in seconds | Records | Acknowledged partition commits | Violations |
+|---|---|---|---|---|---|
+| 7 | 4311c16 | One broker: power loss 1.9, pause 2.2, cut off 2.7, one way 2.9, 20 IOPS under 1, cut off with a controller 2.4 | 550,000 | 92,363 | 0 |
+| 8 | 4311c16 | During a rebalance, power loss of a source 1.9, the target 1.3, all controllers under 1, another source 1.2 | 550,000 | 101,575 | 0 |
+| 9 | 4311c16 | Power loss of a broker 2.0; **full disk 14.5**; old disks on a broker and a controller 1.1; emptied disks 1.6 | 590,000 | 117,012 | **120 stalls** |
+| 10 | 4311c16 | During a decommission, power loss of all brokers 10.0 and of all nodes 13.8; after it, of all nodes three times in 15 s, 28.9 | 550,000 | 33,883 | 0 |
+| 11 | 14f95e3 | As run 9: 1.5; **full disk 5.3**; under 1; 1.2 | 590,000 | 98,164 | **277 stalls** |
+| 12 | 14f95e3 | During a rebalance: pause 2.1, cut off 2.1, 20 IOPS 3.0, power loss of all nodes 15.3 | 525,000 | 69,488 | 0 |
+
+No run lost, duplicated, reordered or changed a record or a commit. `cluster verify` found each run's replicas identical,
+and no node logged an error.
+
+### A full disk: improved, but still above 5 s
+
+In run 9 one broker's disk was full for 14 s. It stayed live and kept its leaderships, so its partitions refused writes
+throughout. Now it asks for a hand-over at a refused write. An unconditional hand-over was rejected: disks tend to fill
+together, and a new epoch that cannot commit would stop reads and retention too. Heartbeats therefore report a full disk,
+and the controller acts only if two other members have space (`FullDiskTest`).
+
+Run 11 repeated the faults and **still fails P5**, with 5.3 s. The stall began 5.3 s after the disk was found full and ended
+before space returned. The likely cause, not confirmed: the broker, now a follower, used up its credit, stayed in the ISR
+for the 3 s that overload is allowed, and the clients' 2 s timeouts added to that. A follower that reported its full disk
+to the leader could leave the ISR at once.
+
+### Seeds 5,000,000 to 5,199,999
+
+| Commit | Failed | Slowest of 12 machines of 8 cores |
+|---|---|---|
+| 4311c16 | 1 (5,129,584, progress) | 183 s |
+| 771a94a | 0 | 198 s |
+| 14f95e3, as in runs 11 and 12 | 0 | 196 s |
+
+The failure was a product defect, and a gap in R9 as designed. Broker A was forced to lead epoch 10 from offset 91. B was
+still a recorded ISR member and had committed 116 records. It was elected before epoch 10 committed, started epoch 11 on
+its old log, and died. A led epoch 12. R9 let B truncate below its high watermark only if its *history* predated the forced
+epoch, so B stopped for good. With a lagging high watermark it would have removed acknowledged records without quarantine.
+Both decisions now use the epoch of the *records*. Records committed since the forced election still stop the follower.
+The rule is more permissive only for records that predate a forced election, and those go to quarantine.
+
+Seeds of the last campaign that reached each branch, for the counters below 100,000:
+
+| Counter | Seeds |
+|---|---|
+| `controller_rejected_proposals` | 914 |
+| `fenced_leaders` | 2,454 |
+| `storage_damage_detections` | 3,609 |
+| `kafka_unavailable_closes` | 7,344 |
+| `lineage_lookups` | 7,350 |
+| `raft_damaged_starts` | 9,131 |
+| `reassignment_sent_bytes` | 11,030 |
+| `consumer_divergences` | 11,315 |
+| `storage_failed_writes` | 12,361 |
+| `committed_truncations` | 13,893 |
+| `controller_forced_elections` | 21,074 |
+| `group_unloads` | 26,857 |
+| `raft_snapshot_installs` | 28,407 |
+| `metadata_source_timeouts` | 33,411 |
+| `controller_broker_revivals` | 41,030 |
+| `group_compactions` | 42,338 |
+| `group_loads` | 43,025 |
+| `controller_reassignments` | 43,426 |
+| `controller_broker_stops` | 50,774 |
+| `log_snapshot_installs` | 63,971 |
+| `controller_disk_losses` | 72,022 |
+| `multi_round_truncations` | 76,177 |
+| `storage_quarantines` | 76,346 |
+| `raft_ineligible_ballots` | 92,845 |
+
+No seed reached `group_incomplete_writes`, `group_unexpected_errors`, `kafka_authentication_failures`, `kafka_authorization_failures`, `kafka_bad_requests`, `kafka_invalid_batches`, `kafka_memory_limit_closes`, `kafka_non_idempotent_batches`, `kafka_producer_pauses`, `kafka_transactional_requests`, `storage_history_repairs`.
