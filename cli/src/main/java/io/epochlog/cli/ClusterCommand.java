@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.ClusterFinalizeUpgradeCommand;
 import io.epochlog.cli.operator.ClusterRebalanceCommand;
 import io.epochlog.cli.operator.ClusterVerifyCommand;
 import io.epochlog.launcher.LocalCluster;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Spec;
             ClusterHealthCommand.class,
             ClusterTopCommand.class,
             ClusterVerifyCommand.class,
+            ClusterFinalizeUpgradeCommand.class,
         })
 final class ClusterCommand {
     static final class DirectoryOption {

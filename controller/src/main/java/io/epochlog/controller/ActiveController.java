@@ -37,6 +37,7 @@ final class ActiveController {
     private final ProposalHandler proposals;
     private final TopicOperations topics;
     private final LeaderBalancer balancer;
+    private final FeatureUpgrade upgrade;
     private final Runnable maintenanceTrigger;
     private final Runnable balanceTrigger;
     private final Runnable drainTrigger;
@@ -67,6 +68,7 @@ final class ActiveController {
         proposals = new ProposalHandler(metrics, elections, recoveries, reassignments, detector);
         topics = new TopicOperations(this::createPlacer, elections);
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
+        upgrade = new FeatureUpgrade(log);
         maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
         balanceTrigger = queue.createTrigger(balancer::runRound);
         reassignmentTrigger = queue.createTrigger(reassignments::runRound);
@@ -79,6 +81,7 @@ final class ActiveController {
             if (batch.getImage().getClusterId() == null) {
                 batch.changeImage(new MetadataRecord.SetClusterId(
                         new UUID(runtime.random().nextLong(), runtime.random().nextLong())));
+                FeatureUpgrade.raiseVersion(batch, settings.initialFeatureVersion());
             }
             batch.addRecord(
                     new ControllerRecord.SetNextProducerId(batch.getState().getNextProducerId()));
@@ -112,6 +115,10 @@ final class ActiveController {
 
     ProposalHandler getProposalHandler() {
         return proposals;
+    }
+
+    FeatureUpgrade getUpgrade() {
+        return upgrade;
     }
 
     boolean isVoter(int nodeId) {
@@ -183,6 +190,7 @@ final class ActiveController {
             case ControllerRequest.ListReassignments _ ->
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
+            case ControllerRequest.FinalizeUpgrade _ -> upgrade.finalizeUpgrade(batch);
         }
         return reply;
     }

@@ -91,13 +91,17 @@ final class BrokerSession {
         return pushedBytes - previousBytes;
     }
 
-    /** Refuses a broker of another cluster, and does not serve one that has seen newer metadata (R13). */
+    /** Refuses a broker of another cluster or an old release, and does not serve one that has seen newer metadata (R13). */
     boolean checkCompatibility(@Nullable UUID clusterId, long metadataIndex, long incarnation) {
         MetadataImage image = controller.getCommittedState().getImage();
         String problem;
         if (clusterId != null && !clusterId.equals(image.getClusterId())) {
             problem = "the data directory of brokerId=" + brokerId + " belongs to clusterId=" + clusterId
                     + ", but the controllers serve clusterId=" + image.getClusterId();
+            sendMessage(new ControllerMessage.Refused(incarnation, problem));
+        } else if (connection.getProtocolVersion() < image.getFeatureVersion()) {
+            problem = "brokerId=" + brokerId + " supports featureVersion=" + connection.getProtocolVersion()
+                    + ", but the cluster has featureVersion=" + image.getFeatureVersion() + "; upgrade this broker";
             sendMessage(new ControllerMessage.Refused(incarnation, problem));
         } else if (metadataIndex > image.getIndex()
                 || incarnation > controller.getCommittedState().getLastIncarnation(brokerId)) {
@@ -135,6 +139,7 @@ final class BrokerSession {
                 .getDetector()
                 .recordHeartbeat(broker, heartbeat.walPosition(), heartbeat.walStallMs(), heartbeat.diskFull());
         if (firstHeartbeat) {
+            controller.getUpgrade().recordProtocolVersion(sender, connection.getProtocolVersion());
             inbox.clearMessages();
             pushDeltas();
         }

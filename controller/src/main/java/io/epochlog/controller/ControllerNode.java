@@ -127,7 +127,7 @@ public final class ControllerNode {
             state.replayRecords(index, entry.records());
             List<MetadataRecord> changes = entry.listImageRecords();
             if (!changes.isEmpty()) {
-                deltaLog.appendDelta(previousImageIndex, index, changes);
+                deltaLog.appendDelta(previousImageIndex, getImage(), changes);
                 controlService.pushChanges(changes);
                 metadataService.answerWaitingFetches();
             }
@@ -139,7 +139,7 @@ public final class ControllerNode {
         @Override
         public Supplier<ByteBuffer> captureSnapshot() {
             ControllerState copy = state.createCopy();
-            return () -> copy.createSnapshot().encodeEntry();
+            return () -> copy.encodeSnapshot();
         }
 
         @Override

@@ -1,11 +1,14 @@
 package io.epochlog.controller;
 
+import io.epochlog.runtime.FeatureVersion;
+
 /**
  * Intervals and sizes of a {@link ControllerNode}.
  *
  * @param recoveryWaitMs how long a recovery election waits for the other replicas after the second credible report (R8)
  * @param peerLimit how many other brokers each broker shares partitions with, where racks and hosts allow it
  * @param batchRecordLimit the number of records after which a log entry takes no further operation
+ * @param initialFeatureVersion the feature version of a new cluster
  */
 public record ControllerSettings(
         FailureDetection failureDetection,
@@ -14,7 +17,8 @@ public record ControllerSettings(
         long recoveryWaitMs,
         long walPositionIntervalMs,
         int peerLimit,
-        int batchRecordLimit) {
+        int batchRecordLimit,
+        int initialFeatureVersion) {
     public static final ControllerSettings DEFAULTS = new ControllerSettings(
             new FailureDetection(50, 1_000, 1_500, 1_500, 200),
             new LeaderBalance(250, 5_000, 16),
@@ -22,7 +26,8 @@ public record ControllerSettings(
             2_000,
             1_000,
             16,
-            5_000);
+            5_000,
+            FeatureVersion.LATEST);
 
     public ControllerSettings {
         if (peerLimit < 4) {
@@ -38,7 +43,20 @@ public record ControllerSettings(
                 recoveryWaitMs,
                 walPositionIntervalMs,
                 peerLimit,
-                batchRecordLimit);
+                batchRecordLimit,
+                initialFeatureVersion);
+    }
+
+    public ControllerSettings withInitialFeatureVersion(int value) {
+        return new ControllerSettings(
+                failureDetection,
+                leaderBalance,
+                distribution,
+                recoveryWaitMs,
+                walPositionIntervalMs,
+                peerLimit,
+                batchRecordLimit,
+                value);
     }
 
     public ControllerSettings withDistribution(Distribution value) {
@@ -49,7 +67,8 @@ public record ControllerSettings(
                 recoveryWaitMs,
                 walPositionIntervalMs,
                 peerLimit,
-                batchRecordLimit);
+                batchRecordLimit,
+                initialFeatureVersion);
     }
 
     /**

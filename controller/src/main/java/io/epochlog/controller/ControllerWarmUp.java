@@ -150,9 +150,10 @@ public final class ControllerWarmUp {
     private void commitEntry(Consumer<WriteBatch> operation) {
         WriteBatch batch = new WriteBatch(state);
         operation.accept(batch);
-        LogEntry entry = LogEntry.decodeEntry(new LogEntry(entryIndex, batch.getRecords()).encodeEntry());
+        LogEntry entry = LogEntry.decodeEntry(new LogEntry(entryIndex, batch.getRecords())
+                .encodeEntry(batch.getImage().getFeatureVersion()));
         state.replayRecords(++entryIndex, entry.records());
-        deltaLog.appendDelta(entryIndex - 1, entryIndex, entry.listImageRecords());
+        deltaLog.appendDelta(entryIndex - 1, state.getImage(), entry.listImageRecords());
     }
 
     /** Keeps imaginary elections out of the node's metrics. */

@@ -2,6 +2,7 @@ package io.epochlog.controller;
 
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.RecordList;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,9 +22,10 @@ final class DeltaLog {
         this.retainedBytes = retainedBytes;
     }
 
-    void appendDelta(long previousIndex, long index, List<MetadataRecord> records) {
-        ByteBuffer bytes = new RecordList(records).encodePayload();
-        deltasByPreviousIndex.put(previousIndex, new ControllerMessage.Delta(previousIndex, index, bytes));
+    /** {@code records} lead from the image at {@code previousIndex} to {@code image}. */
+    void appendDelta(long previousIndex, MetadataImage image, List<MetadataRecord> records) {
+        ByteBuffer bytes = new RecordList(records).encodePayload(image.getFeatureVersion());
+        deltasByPreviousIndex.put(previousIndex, new ControllerMessage.Delta(previousIndex, image.getIndex(), bytes));
         totalBytes += bytes.remaining();
         while (totalBytes > retainedBytes && deltasByPreviousIndex.size() > 1) {
             totalBytes -=

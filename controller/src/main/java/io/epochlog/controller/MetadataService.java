@@ -164,12 +164,14 @@ final class MetadataService {
     /** An image whose chunks are encoded on first use, so that no single task encodes all of it. */
     private final class Snapshot {
         private final long imageIndex;
+        private final int featureVersion;
         private final int chunkCount;
         private final List<ControllerMessage.SnapshotChunk> encodedChunks = new ArrayList<>();
         private List<MetadataRecord> records;
 
         Snapshot(MetadataImage image) {
             imageIndex = image.getIndex();
+            featureVersion = image.getFeatureVersion();
             records = image.toRecords();
             chunkCount = Math.ceilDiv(records.size(), chunkRecordCount);
         }
@@ -179,8 +181,8 @@ final class MetadataService {
                 int start = chunkIndex * chunkRecordCount;
                 RecordList chunk =
                         new RecordList(records.subList(start, Math.min(records.size(), start + chunkRecordCount)));
-                encodedChunks.add(
-                        new ControllerMessage.SnapshotChunk(imageIndex, chunkIndex, chunkCount, chunk.encodePayload()));
+                encodedChunks.add(new ControllerMessage.SnapshotChunk(
+                        imageIndex, chunkIndex, chunkCount, chunk.encodePayload(featureVersion)));
                 if (encodedChunks.size() == chunkCount) {
                     records = List.of();
                 }

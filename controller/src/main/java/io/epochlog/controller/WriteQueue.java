@@ -95,7 +95,8 @@ final class WriteQueue {
         List<Runnable> callbacks = batch.getCommitCallbacks();
         if (!batch.getRecords().isEmpty()) {
             inFlight = new InFlightEntry(runtime.random().nextLong(), callbacks);
-            log.appendEntry(new LogEntry(inFlight.label(), batch.getRecords()).encodeEntry());
+            log.appendEntry(new LogEntry(inFlight.label(), batch.getRecords())
+                    .encodeEntry(batch.getImage().getFeatureVersion()));
             LOG.debug(
                     "Proposed recordCount={} after {} ms of work",
                     batch.getRecords().size(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.WireWriter;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
@@ -11,8 +12,11 @@ import org.junit.jupiter.api.Test;
 class LogEntryTest {
     @Test
     void refusesEntryAndSnapshotOfNewerFormatVersion() {
-        ByteBuffer bytes = new WireWriter(16).writeLong(2).toBuffer();
-        assertThatThrownBy(() -> LogEntry.decodeEntry(bytes.duplicate())).hasMessageContaining("formatVersion=2");
-        assertThatThrownBy(() -> ControllerState.restoreFrom(bytes)).hasMessageContaining("formatVersion=2");
+        ByteBuffer bytes =
+                new WireWriter(16).writeLong(FeatureVersion.LATEST + 1).toBuffer();
+        assertThatThrownBy(() -> LogEntry.decodeEntry(bytes.duplicate()))
+                .hasMessageContaining("formatVersion=" + (FeatureVersion.LATEST + 1));
+        assertThatThrownBy(() -> ControllerState.restoreFrom(bytes))
+                .hasMessageContaining("formatVersion=" + (FeatureVersion.LATEST + 1));
     }
 }

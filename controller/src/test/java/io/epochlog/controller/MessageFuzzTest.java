@@ -18,6 +18,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
@@ -42,9 +43,11 @@ class MessageFuzzTest {
     @Test
     void parsersThrowOnlyMalformedDataException() {
         ByteBuffer records =
-                RecordList.CODEC.encode(new RecordList(cluster.getImage().toRecords()));
-        checkParser(List.of(records), RecordList.CODEC::decode);
-        checkParser(List.of(new RecordList(cluster.getImage().toRecords()).encodePayload()), RecordList::decodePayload);
+                RecordList.CODEC.encode(new RecordList(cluster.getImage().toRecords()), FeatureVersion.LATEST);
+        checkParser(List.of(records), bytes -> RecordList.CODEC.decode(bytes, FeatureVersion.LATEST));
+        checkParser(
+                List.of(new RecordList(cluster.getImage().toRecords()).encodePayload(FeatureVersion.LATEST)),
+                RecordList::decodePayload);
         checkParser(
                 listBrokerMessages().stream().map(BrokerMessage.CODEC::encode).toList(), BrokerMessage.CODEC::decode);
         List<ControllerMessage> controllerMessages = List.of(
@@ -58,7 +61,7 @@ class MessageFuzzTest {
                 ControllerMessage.CODEC::decode);
         WriteBatch batch = new WriteBatch(new ControllerState());
         ReplicaPlacerTest.addBroker(batch, 1, "rack", "host", true);
-        checkParser(List.of(batch.getState().createSnapshot().encodeEntry()), LogEntry::decodeEntry);
+        checkParser(List.of(batch.getState().encodeSnapshot()), LogEntry::decodeEntry);
     }
 
     @Test

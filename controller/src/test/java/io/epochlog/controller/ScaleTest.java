@@ -12,6 +12,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.InMemoryMetrics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,17 +45,17 @@ class ScaleTest {
                 batch.changeImage(new MetadataRecord.PutBroker(
                         new BrokerState(broker.identity(), broker.profile(), false, false)));
                 elections.reconcileBroker(batch, broker.identity().brokerId());
-                return new LogEntry(0, batch.getRecords()).encodeEntry();
+                return new LogEntry(0, batch.getRecords())
+                        .encodeEntry(batch.getImage().getFeatureVersion());
             });
             assertThat(batch.getRecords()).hasSize(1 + PARTITIONS_PER_BROKER);
             assertThat(batch.getWorkCount()).isLessThan(4 * PARTITIONS_PER_BROKER);
             assertThat(entry.remaining()).isLessThan(64 * PARTITIONS_PER_BROKER);
         }
-        ByteBuffer snapshot =
-                measureStep("encode snapshot", () -> state.createSnapshot().encodeEntry());
+        ByteBuffer snapshot = measureStep("encode snapshot", () -> state.encodeSnapshot());
         System.out.println("snapshot: " + snapshot.remaining() + " bytes");
         ControllerState restored = measureStep("restore snapshot", () -> ControllerState.restoreFrom(snapshot));
-        assertThat(restored.createSnapshot().encodeEntry().equals(snapshot)).isTrue();
+        assertThat(restored.encodeSnapshot().equals(snapshot)).isTrue();
         assertThat(restored.getPartitionIndex().equals(state.getPartitionIndex()))
                 .isTrue();
 
@@ -64,7 +65,7 @@ class ScaleTest {
                 () -> records.stream()
                         .gather(Gatherers.windowFixed(
                                 ControllerSettings.DEFAULTS.distribution().snapshotChunkRecords()))
-                        .map(chunk -> new RecordList(chunk).encodePayload())
+                        .map(chunk -> new RecordList(chunk).encodePayload(FeatureVersion.LATEST))
                         .toList());
         int chunkBytes = chunks.stream().mapToInt(ByteBuffer::remaining).sum();
         System.out.println("the brokers' snapshot: " + chunkBytes + " bytes");
@@ -90,14 +91,13 @@ class ScaleTest {
         }
         ReplicaPlacerTest.createTopics(setup, BROKER_COUNT / 10, 10 * PARTITIONS_PER_BROKER);
         ControllerState state = setup.getState();
-        int initialBytes = state.createSnapshot().encodeEntry().remaining();
+        int initialBytes = state.encodeSnapshot().remaining();
         for (int epoch = 1; epoch < epochCount; epoch++) {
             startEpochs(state, epoch);
         }
         measureStep("start the last epoch of all partitions", () -> startEpochs(state, epochCount));
 
-        ByteBuffer snapshot =
-                measureStep("encode snapshot", () -> state.createSnapshot().encodeEntry());
+        ByteBuffer snapshot = measureStep("encode snapshot", () -> state.encodeSnapshot());
         System.out.println("snapshot after " + epochCount + " epochs: " + snapshot.remaining() + " bytes");
         ControllerState restored = measureStep("restore snapshot", () -> ControllerState.restoreFrom(snapshot));
         assertThat((long) snapshot.remaining() - initialBytes)

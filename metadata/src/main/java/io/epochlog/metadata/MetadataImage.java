@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -25,7 +26,8 @@ public final class MetadataImage {
             TreePMap.empty(),
             TreePSet.empty(),
             SecurityImage.EMPTY,
-            DEFAULT_REASSIGNMENT_THROTTLE);
+            DEFAULT_REASSIGNMENT_THROTTLE,
+            FeatureVersion.V1);
 
     private final long index;
     private final @Nullable UUID clusterId;
@@ -35,6 +37,7 @@ public final class MetadataImage {
     private final PSortedSet<UUID> deletedTopicIds;
     private final SecurityImage security;
     private final long reassignmentThrottle;
+    private final int featureVersion;
 
     private MetadataImage(
             long index,
@@ -44,7 +47,8 @@ public final class MetadataImage {
             PSortedMap<String, UUID> topicIdsByName,
             PSortedSet<UUID> deletedTopicIds,
             SecurityImage security,
-            long reassignmentThrottle) {
+            long reassignmentThrottle,
+            int featureVersion) {
         this.index = index;
         this.clusterId = clusterId;
         this.brokers = brokers;
@@ -53,6 +57,7 @@ public final class MetadataImage {
         this.deletedTopicIds = deletedTopicIds;
         this.security = security;
         this.reassignmentThrottle = reassignmentThrottle;
+        this.featureVersion = featureVersion;
     }
 
     public long getIndex() {
@@ -61,6 +66,11 @@ public final class MetadataImage {
 
     public @Nullable UUID getClusterId() {
         return clusterId;
+    }
+
+    /** Returns the {@link FeatureVersion} of the cluster. */
+    public int getFeatureVersion() {
+        return featureVersion;
     }
 
     public SecurityImage getSecurity() {
@@ -121,9 +131,11 @@ public final class MetadataImage {
         PSortedSet<UUID> newDeletedIds = deletedTopicIds;
         SecurityImage newSecurity = security;
         long newThrottle = reassignmentThrottle;
+        int newFeatureVersion = featureVersion;
         for (MetadataRecord record : records) {
             switch (record) {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
+                case MetadataRecord.SetFeatureVersion(int version) -> newFeatureVersion = version;
                 case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
                 case MetadataRecord.PutBroker(BrokerState broker) ->
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
@@ -153,7 +165,15 @@ public final class MetadataImage {
             }
         }
         return new MetadataImage(
-                newIndex, newClusterId, newBrokers, newTopics, newTopicIds, newDeletedIds, newSecurity, newThrottle);
+                newIndex,
+                newClusterId,
+                newBrokers,
+                newTopics,
+                newTopicIds,
+                newDeletedIds,
+                newSecurity,
+                newThrottle,
+                newFeatureVersion);
     }
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
@@ -161,6 +181,9 @@ public final class MetadataImage {
         List<MetadataRecord> records = new ArrayList<>();
         if (clusterId != null) {
             records.add(new MetadataRecord.SetClusterId(clusterId));
+        }
+        if (featureVersion != FeatureVersion.V1) {
+            records.add(new MetadataRecord.SetFeatureVersion(featureVersion));
         }
         if (reassignmentThrottle != DEFAULT_REASSIGNMENT_THROTTLE) {
             records.add(new MetadataRecord.SetReassignmentThrottle(reassignmentThrottle));

@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.Map;
 import java.util.UUID;
@@ -40,4 +41,9 @@ public sealed interface MetadataRecord {
     /** Sets the bytes per second that each broker may send to the replicas that reassignments add. */
     @WireTag(40)
     record SetReassignmentThrottle(long bytesPerSecond) implements MetadataRecord {}
+
+    /** Raises the {@link io.epochlog.runtime.FeatureVersion}. */
+    @WireTag(50)
+    @Since(2)
+    record SetFeatureVersion(int featureVersion) implements MetadataRecord {}
 }

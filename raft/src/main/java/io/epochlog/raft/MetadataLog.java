@@ -33,6 +33,9 @@ public interface MetadataLog {
     /** Returns the other voters that do not answer this one, or have not joined the quorum since they started. */
     List<Integer> listFailedPeerIds();
 
+    /** Returns the other voters that have failed, or that negotiated a version below {@code protocolVersion}. */
+    List<Integer> listPeerIdsWithoutVersion(int protocolVersion);
+
     /** The replicated state machine. */
     interface Listener {
         /** Applies a committed entry. Indexes increase, with gaps, and are equal on all nodes. */

@@ -95,6 +95,11 @@ final class PeerLink {
         return established && unacknowledgedIntervalCount <= config.settings().missedHeartbeatLimit();
     }
 
+    /** Returns the version that the peer negotiated, or 0 while it is not connected. */
+    int getProtocolVersion() {
+        return outbound == null ? 0 : outbound.getProtocolVersion();
+    }
+
     String describeState() {
         return "voterId=" + peerId + " at " + endpoint + " (" + inboundState + ")";
     }

@@ -93,6 +93,15 @@ public final class RaftMetadataLog implements MetadataLog {
                 .toList();
     }
 
+    @Override
+    public List<Integer> listPeerIdsWithoutVersion(int protocolVersion) {
+        List<Integer> failedIds = listFailedPeerIds();
+        return context.config().getPeerIds().stream()
+                .filter(peerId ->
+                        failedIds.contains(peerId) || context.getLink(peerId).getProtocolVersion() < protocolVersion)
+                .toList();
+    }
+
     private void registerGauges(Metrics metrics) {
         metrics.registerGauge(
                 "raft_term",

@@ -7,7 +7,6 @@ import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
-import io.epochlog.runtime.network.ProtocolVersions;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ final class SimulatedConnection implements PeerConnection {
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
     private final int remoteNodeId;
+    private final int protocolVersion;
     private final ArrayDeque<Segment> inFlight = new ArrayDeque<>();
     private @Nullable SimulatedConnection remoteEnd;
     private @Nullable PeerListener listener;
@@ -37,6 +37,9 @@ final class SimulatedConnection implements PeerConnection {
         this.network = simulation.getNetwork();
         this.process = process;
         this.remoteNodeId = remoteNodeId;
+        protocolVersion = Math.min(
+                process.getNode().getMaxProtocolVersion(),
+                simulation.getNode(remoteNodeId).getMaxProtocolVersion());
     }
 
     @Override
@@ -46,7 +49,7 @@ final class SimulatedConnection implements PeerConnection {
 
     @Override
     public int getProtocolVersion() {
-        return ProtocolVersions.SUPPORTED.max();
+        return protocolVersion;
     }
 
     @Override

@@ -141,8 +141,13 @@ public final class SimulatedNetwork {
                 client.failHandshake(CloseReason.REFUSED);
             } else {
                 SimulatedConnection server = new SimulatedConnection(simulation, process, sourceId);
-                connections.add(server);
-                server.accept(client, service);
+                if (server.getProtocolVersion() == client.getProtocolVersion()) {
+                    connections.add(server);
+                    server.accept(client, service);
+                } else {
+                    // The target changed its release after the client had encoded its first messages.
+                    client.failHandshake(CloseReason.CLOSED);
+                }
             }
         } else if (simulation.getNowMs() >= deadlineMs) {
             client.failHandshake(CloseReason.CLOSED);

@@ -3,6 +3,7 @@ package io.epochlog.testkit;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ProtocolVersions;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class SimulatedNode {
     private Runnable stopListener = () -> {};
     private boolean powered = true;
     private long wallClockOffsetMs;
+    private int maxProtocolVersion = ProtocolVersions.SUPPORTED.max();
     private long maxThreadDelayNanos = 1_000_000;
 
     SimulatedNode(Simulation simulation, int nodeId, SplittableRandom random) {
@@ -97,6 +99,11 @@ public final class SimulatedNode {
         stopListener = listener;
     }
 
+    /** Makes later connections negotiate at most {@code version}, as an earlier release does. */
+    public void setMaxProtocolVersion(int version) {
+        maxProtocolVersion = version;
+    }
+
     public void shiftWallClock(long deltaMs) {
         wallClockOffsetMs += deltaMs;
     }
@@ -125,6 +132,10 @@ public final class SimulatedNode {
     /** Returns the metrics, whose counters accumulate over restarts. */
     public InMemoryMetrics getMetrics() {
         return metrics;
+    }
+
+    int getMaxProtocolVersion() {
+        return maxProtocolVersion;
     }
 
     boolean isPowered() {

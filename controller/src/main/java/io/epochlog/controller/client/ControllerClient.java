@@ -9,11 +9,13 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerService;
 import java.util.ArrayList;
@@ -120,13 +122,27 @@ public final class ControllerClient implements ControllerChannel {
     public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
         BrokerMessage.Request message = requests.addRequest(request, timeoutMs, callback);
         if (registration != null) {
-            links.sendToActive(message);
+            transmitRequest(message);
         }
     }
 
     @Override
     public long getLastConfirmationMs() {
         return lastConfirmationMs;
+    }
+
+    /** During an upgrade, the active controller may run a release that lacks the request. */
+    private void transmitRequest(BrokerMessage.Request message) {
+        Class<?> requestType = message.request().getClass();
+        Since since = requestType.getAnnotation(Since.class);
+        if (since != null && links.isActiveBelowVersion(since.value())) {
+            ControllerReply failure = new ControllerReply.Failure(
+                    ControllerError.INVALID_REQUEST,
+                    "the active controller runs an earlier release, which lacks " + requestType.getSimpleName());
+            runtime.loop().execute(() -> requests.completeRequest(message.requestId(), failure));
+        } else {
+            links.sendToActive(message);
+        }
     }
 
     private void runTick() {
@@ -165,7 +181,7 @@ public final class ControllerClient implements ControllerChannel {
     private void resumeSession() {
         sendRegistrationOrHeartbeat();
         if (registration != null) {
-            requests.listUnanswered().forEach(links::sendToActive);
+            requests.listUnanswered().forEach(this::transmitRequest);
         }
     }
 

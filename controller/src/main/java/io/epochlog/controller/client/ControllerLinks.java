@@ -54,6 +54,11 @@ final class ControllerLinks {
         return activeStatus.incarnation();
     }
 
+    boolean isActiveBelowVersion(int protocolVersion) {
+        return activeLink != null
+                && Objects.requireNonNull(activeLink.connection).getProtocolVersion() < protocolVersion;
+    }
+
     /** Drops the message if no controller is active. */
     void sendToActive(BrokerMessage message) {
         if (activeLink != null) {

@@ -62,7 +62,7 @@ final class PendingRequests {
         }
     }
 
-    private void completeRequest(long requestId, ControllerReply reply) {
+    void completeRequest(long requestId, ControllerReply reply) {
         Entry entry = entries.remove(requestId);
         if (entry != null) {
             entry.timer.cancel();

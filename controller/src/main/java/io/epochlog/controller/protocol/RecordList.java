@@ -1,8 +1,11 @@
 package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.codec.WireReader;
+import io.epochlog.runtime.codec.WireWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,10 +29,20 @@ public record RecordList(List<MetadataRecord> records) {
     /** An encoded list, compressed if it is large: its records repeat a topic ID and a few brokers. */
     public record Payload(boolean compressed, ByteBuffer bytes) {}
 
-    public ByteBuffer encodePayload() {
-        ByteBuffer encoded = CODEC.encode(this);
+    /** Encodes the records in {@code featureVersion}. A version above the first follows the {@link Payload}. */
+    public ByteBuffer encodePayload(int featureVersion) {
+        Payload payload = compressRecords(CODEC.encode(this, featureVersion));
+        WireWriter writer = new WireWriter(payload.bytes().remaining() + Long.BYTES);
+        PAYLOAD_CODEC.write(writer, payload);
+        if (featureVersion > FeatureVersion.V1) {
+            writer.writeLong(featureVersion);
+        }
+        return writer.toBuffer();
+    }
+
+    private static Payload compressRecords(ByteBuffer encoded) {
         if (encoded.remaining() < MIN_COMPRESSED_BYTES) {
-            return PAYLOAD_CODEC.encode(new Payload(false, encoded));
+            return new Payload(false, encoded);
         }
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
@@ -38,19 +51,25 @@ public record RecordList(List<MetadataRecord> records) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return PAYLOAD_CODEC.encode(new Payload(true, ByteBuffer.wrap(compressed.toByteArray())));
+        return new Payload(true, ByteBuffer.wrap(compressed.toByteArray()));
     }
 
     /** Decodes the result of {@link #encodePayload}, or throws {@link MalformedDataException}. */
     public static RecordList decodePayload(ByteBuffer bytes) {
-        Payload payload = PAYLOAD_CODEC.decode(bytes);
+        WireReader reader = new WireReader(bytes);
+        Payload payload = PAYLOAD_CODEC.read(reader);
+        int featureVersion = reader.hasRemaining() ? reader.readInt() : FeatureVersion.V1;
+        if (featureVersion < FeatureVersion.V1 || featureVersion > FeatureVersion.LATEST) {
+            throw new MalformedDataException("metadata records have featureVersion=" + featureVersion
+                    + ", but this release reads up to " + FeatureVersion.LATEST);
+        }
         if (!payload.compressed()) {
-            return CODEC.decode(payload.bytes());
+            return CODEC.decode(payload.bytes(), featureVersion);
         }
         byte[] compressed = new byte[payload.bytes().remaining()];
         payload.bytes().get(compressed);
         try (InflaterInputStream stream = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-            return CODEC.decode(ByteBuffer.wrap(stream.readNBytes(MAX_INFLATED_BYTES)));
+            return CODEC.decode(ByteBuffer.wrap(stream.readNBytes(MAX_INFLATED_BYTES)), featureVersion);
         } catch (IOException e) {
             throw new MalformedDataException("invalid compressed metadata records: " + e.getMessage(), e);
         }

@@ -43,7 +43,7 @@ public final class ControllerState {
     private long nextProducerId;
     private int firstEpoch;
 
-    /** Restores an encoded {@link #createSnapshot snapshot}. */
+    /** Restores the result of {@link #encodeSnapshot}. */
     public static ControllerState restoreFrom(ByteBuffer snapshot) {
         ControllerState state = new ControllerState();
         LogEntry.decodeInParts(
@@ -65,7 +65,7 @@ public final class ControllerState {
         return copy;
     }
 
-    public LogEntry createSnapshot() {
+    public ByteBuffer encodeSnapshot() {
         List<ControllerRecord> records = new ArrayList<>();
         image.toRecords().forEach(record -> records.add(new ControllerRecord.ChangeImage(record)));
         evidence.forEach((brokerId, value) -> records.add(new ControllerRecord.PutEvidence(brokerId, value)));
@@ -84,7 +84,7 @@ public final class ControllerState {
                 (partitionId, value) -> records.add(new ControllerRecord.PutOriginalReplicas(partitionId, value)));
         records.add(new ControllerRecord.SetNextProducerId(nextProducerId));
         records.add(new ControllerRecord.SetFirstEpoch(firstEpoch));
-        return new LogEntry(image.getIndex(), records);
+        return new LogEntry(image.getIndex(), records).encodeEntry(image.getFeatureVersion());
     }
 
     public MetadataImage getImage() {

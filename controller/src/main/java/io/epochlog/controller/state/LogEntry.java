@@ -1,6 +1,7 @@
 package io.epochlog.controller.state;
 
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.codec.WireReader;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
  * @param label in an entry, a random number by which its writer recognizes it; in a snapshot, the image's index
  */
 public record LogEntry(long label, List<ControllerRecord> records) {
-    private static final int FORMAT_VERSION = 1;
+
     private static final Codec<LogEntry> CODEC = Codec.deriveFrom(LogEntry.class);
     private static final Codec<ControllerRecord> RECORD_CODEC = Codec.deriveFrom(ControllerRecord.class);
 
@@ -38,17 +39,19 @@ public record LogEntry(long label, List<ControllerRecord> records) {
     }
 
     private static WireReader openEntry(ByteBuffer bytes) {
-        WireReader reader = new WireReader(bytes);
-        int formatVersion = reader.readInt();
-        if (formatVersion != FORMAT_VERSION) {
+        int formatVersion = new WireReader(bytes).readInt();
+        if (formatVersion < FeatureVersion.V1 || formatVersion > FeatureVersion.LATEST) {
             throw new MalformedDataException("the metadata log has formatVersion=" + formatVersion
-                    + ", but this release reads " + FORMAT_VERSION);
+                    + ", but this release reads up to " + FeatureVersion.LATEST);
         }
+        WireReader reader = new WireReader(bytes, formatVersion);
+        reader.readInt();
         return reader;
     }
 
-    public ByteBuffer encodeEntry() {
-        WireWriter writer = new WireWriter(256).writeLong(FORMAT_VERSION);
+    /** {@code featureVersion} is that of the image after this entry, and becomes the entry's format version. */
+    public ByteBuffer encodeEntry(int featureVersion) {
+        WireWriter writer = new WireWriter(256, featureVersion).writeLong(featureVersion);
         CODEC.write(writer, this);
         return writer.toBuffer();
     }

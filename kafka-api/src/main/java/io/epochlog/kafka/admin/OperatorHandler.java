@@ -68,6 +68,8 @@ public final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), sender, callback);
             case OperatorRequest.Decommission(int brokerId) ->
                 forwardRequest(new ControllerRequest.Decommission(brokerId), sender, callback);
+            case OperatorRequest.FinalizeUpgrade _ ->
+                forwardRequest(new ControllerRequest.FinalizeUpgrade(), sender, callback);
         }
     }
 

@@ -47,4 +47,8 @@ public sealed interface OperatorRequest {
     /** Answered with {@code Success} once the reassignments have started. */
     @WireTag(21)
     record Decommission(int brokerId) implements OperatorRequest {}
+
+    /** Answered with {@code Success} once the cluster has the latest feature version. */
+    @WireTag(50)
+    record FinalizeUpgrade() implements OperatorRequest {}
 }

@@ -4,6 +4,7 @@ import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.ScramVerifier;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;
 import java.util.Map;
@@ -117,4 +118,9 @@ public sealed interface ControllerRequest {
     /** Raises {@code minLogStartOffset} to {@code offset}, which the leader of {@code epoch} has committed. */
     @WireTag(43)
     record DeleteRecords(PartitionId partitionId, int epoch, long offset) implements ControllerRequest {}
+
+    /** Raises the feature version to the controller's latest, if every node supports it. */
+    @WireTag(50)
+    @Since(2)
+    record FinalizeUpgrade() implements ControllerRequest {}
 }

@@ -13,7 +13,7 @@ public final class WireReader {
         this(source, Codec.FIRST_VERSION);
     }
 
-    WireReader(ByteBuffer source, int version) {
+    public WireReader(ByteBuffer source, int version) {
         buffer = source.slice();
         this.version = version;
     }

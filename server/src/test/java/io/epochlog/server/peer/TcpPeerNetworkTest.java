@@ -158,7 +158,7 @@ class TcpPeerNetworkTest {
     @Test
     void negotiatesTheHighestSharedVersion() {
         assertThat(new Handshake(1, 9, 0, 1, 2).negotiateAnswer(ProtocolVersions.SUPPORTED, 2))
-                .isEqualTo(new Handshake(1, 1, 0, 2, 1));
+                .isEqualTo(new Handshake(ProtocolVersions.SUPPORTED.max(), ProtocolVersions.SUPPORTED.max(), 0, 2, 1));
         assertThatThrownBy(() -> new Handshake(8, 9, 0, 1, 2).negotiateAnswer(ProtocolVersions.SUPPORTED, 2))
                 .hasMessageContaining("protocol versions 8..9");
     }

@@ -1,0 +1,57 @@
+package io.epochlog.controller;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.raft.MetadataLog;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Raises the {@link FeatureVersion} once every node is known to support it. A node that is down might return with the
+ * previous release, so it counts as not upgraded. Confined to the state thread.
+ */
+final class FeatureUpgrade {
+    private final MetadataLog log;
+    /** By broker ID, the latest incarnation that sent a heartbeat in the latest protocol version. */
+    private final Map<Integer, BrokerIncarnation> upgradedBrokers = new HashMap<>();
+
+    FeatureUpgrade(MetadataLog log) {
+        this.log = log;
+    }
+
+    static void raiseVersion(WriteBatch batch, int featureVersion) {
+        if (batch.getImage().getFeatureVersion() < featureVersion) {
+            batch.changeImage(new MetadataRecord.SetFeatureVersion(featureVersion));
+        }
+    }
+
+    void recordProtocolVersion(BrokerIncarnation broker, int protocolVersion) {
+        if (protocolVersion >= FeatureVersion.LATEST) {
+            upgradedBrokers.put(broker.brokerId(), broker);
+        }
+    }
+
+    void finalizeUpgrade(WriteBatch batch) {
+        if (batch.getImage().getFeatureVersion() == FeatureVersion.LATEST) {
+            return;
+        }
+        List<Integer> brokerIds = batch.getImage().getBrokers().stream()
+                .filter(broker -> !broker.live()
+                        || !broker.identity()
+                                .equals(upgradedBrokers.get(broker.identity().brokerId())))
+                .map(broker -> broker.identity().brokerId())
+                .toList();
+        List<Integer> controllerIds = log.listPeerIdsWithoutVersion(FeatureVersion.LATEST);
+        if (!brokerIds.isEmpty() || !controllerIds.isEmpty()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "featureVersion=" + FeatureVersion.LATEST + " needs every node to run this release, but brokers "
+                            + brokerIds + " and controllers " + controllerIds
+                            + " are down or run an earlier one; upgrade and start them, or decommission those brokers");
+        }
+        raiseVersion(batch, FeatureVersion.LATEST);
+    }
+}

@@ -1,0 +1,83 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
+import org.junit.jupiter.api.Test;
+
+/** The feature version of new, upgraded and partly upgraded clusters. */
+class FeatureUpgradeTest {
+    private static final ControllerRequest FINALIZE = new ControllerRequest.FinalizeUpgrade();
+
+    private final TestCluster cluster =
+            new TestCluster(1, 3, TestCluster.WITHOUT_BALANCING.withInitialFeatureVersion(FeatureVersion.V1));
+
+    @Test
+    void startsNewClusterAtLatestVersion() {
+        assertThat(new TestCluster(3).getBroker(1).client.getImage().getFeatureVersion())
+                .isEqualTo(FeatureVersion.LATEST);
+    }
+
+    @Test
+    void keepsVersionUntilFinalizedAndDistributesItInDeltasAndSnapshots() {
+        cluster.failOverController();
+        assertThat(cluster.getImage().getFeatureVersion()).isEqualTo(FeatureVersion.V1);
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+        cluster.failOverController();
+        cluster.startBrokers(4);
+
+        assertThat(cluster.brokers.values())
+                .extracting(broker -> broker.client.getImage().getFeatureVersion())
+                .containsOnly(FeatureVersion.LATEST);
+        assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void refusesToFinalizeWhileBrokerIsDownOrOld() {
+        restartAsOldRelease(1);
+        cluster.killBrokers(2);
+
+        assertThat(getFinalizeFailure()).contains("brokers [1, 2] and controllers []");
+    }
+
+    @Test
+    void refusesToFinalizeWhileControllerIsDown() {
+        int standbyId = cluster.getActiveId() == 9001 ? 9002 : 9001;
+        cluster.simulation.getNode(standbyId).kill();
+        cluster.runForMs(1_000);
+
+        assertThat(getFinalizeFailure()).contains("brokers [] and controllers [" + standbyId + "]");
+    }
+
+    @Test
+    void failsRequestThatActiveControllerCannotDecode() {
+        restartAsOldRelease(3);
+
+        assertThat(getFinalizeFailure()).contains("FinalizeUpgrade", "earlier release");
+    }
+
+    @Test
+    void stopsOldBrokerAfterFinalization() {
+        assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+
+        assertThatThrownBy(() -> restartAsOldRelease(1)).hasMessageContaining("upgrade this broker");
+    }
+
+    private void restartAsOldRelease(int brokerId) {
+        cluster.killBrokers(brokerId);
+        cluster.getBroker(brokerId).node.setMaxProtocolVersion(FeatureVersion.V1);
+        cluster.startBrokers(brokerId);
+    }
+
+    private String getFinalizeFailure() {
+        String message = ((ControllerReply.Failure) cluster.sendRequest(FINALIZE)).message();
+        assertThat(cluster.getImage().getFeatureVersion()).isEqualTo(FeatureVersion.V1);
+        return message;
+    }
+}
