@@ -153,7 +153,7 @@ public final class StorageBenchmark implements StorageListener, Metrics {
         long offset = log.getLogEndOffset();
         BatchHeader.assignPosition(batch, 0, offset, log.getEndPosition().epoch());
         batch.putLong(43, producerId).putInt(53, sequence).putLong(batch.capacity() - 8, offset * partitionCount + index);
-        log.append(batch);
+        log.append(batch, System.currentTimeMillis());
         appendCount++;
         for (int readCount = 0; led && readCount < READS_PER_LED_BATCH; readCount++) {
             verifyBatches(log.readCached(offset, offset + 1, 1 << 20), index, offset);

@@ -169,7 +169,7 @@ final class AppendQueue {
         PartitionLog log = leader.getLog();
         long baseOffset = log.getLogEndOffset();
         BatchHeader.assignPosition(waiting.batch(), waiting.batch().position(), baseOffset, leader.getEpoch());
-        log.append(waiting.batch());
+        log.append(waiting.batch(), context.getAppendTimeMs());
         context.metrics().appendedRecords.add(offsetCount);
         leader.handleAppend(waiting.batch().remaining());
         awaitCommit(waiting, baseOffset + offsetCount, new AppendResult(Status.COMMITTED, baseOffset));

@@ -95,7 +95,7 @@ final class Follower implements Role {
         }
         if (data.batches().hasRemaining()) {
             ReplicatedBatches.validateBatches(data.batches(), log.getEndPosition());
-            log.append(data.batches());
+            log.append(data.batches(), context.getAppendTimeMs());
         }
         log.advanceHighWatermark(Math.min(data.highWatermark(), log.getLogEndOffset()));
         if (data.logStartOffset() > log.getLogStartOffset()) {

@@ -258,7 +258,8 @@ final class Leader implements Role, PartitionLeader {
     /** R11. */
     void applyRetention() {
         if (epochCommitted) {
-            advanceLogStart(log.findRetentionOffset(config.getRetentionMs(), config.getRetentionBytes()));
+            advanceLogStart(log.findRetentionOffset(
+                    context.getLoop().getWallClockMs(), config.getRetentionMs(), config.getRetentionBytes()));
         }
     }
 

@@ -24,4 +24,9 @@ record ReplicationContext(
         return getLoop().getMonotonicMs() - controller.getLastConfirmationMs()
                 < ReplicationSettings.CONFIRMATION_TIMEOUT_MS;
     }
+
+    /** R11: returns the stamp for batches that are appended now. */
+    long getAppendTimeMs() {
+        return getLoop().getWallClockMs();
+    }
 }

@@ -1,6 +1,8 @@
 package io.epochlog.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,19 @@ final class CachedBatches {
         long packed = getField(index, PRODUCER_SEQUENCE);
         return ProducerEntry.packState(
                 (short) (packed >>> 32), ProducerEntry.addToSequence((int) packed, getRecordCount(index) - 1));
+    }
+
+    /** Returns the runs of equal stamps, from the batch that contains {@code offset} to {@code limitOffset}. */
+    List<AppendTime> listAppendTimes(long offset, long limitOffset) {
+        List<AppendTime> runs = new ArrayList<>(1);
+        int endIndex = findIndex(limitOffset);
+        for (int index = findIndex(offset); index < endIndex; index++) {
+            long timeMs = getField(index, APPEND_TIME);
+            if (index + 1 == endIndex || getField(index + 1, APPEND_TIME) != timeMs) {
+                runs.add(new AppendTime(getBaseOffset(index + 1), timeMs));
+            }
+        }
+        return runs;
     }
 
     /** Returns the boundary after the batch. */

@@ -3,6 +3,7 @@ package io.epochlog.storage;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,11 @@ public interface PartitionLog {
     /**
      * Copies whole, validated batches to the log end, and updates the producer state. Their base offsets continue the
      * log, and their partition leader epoch is the last of the history. The buffer's position does not change.
+     *
+     * @param appendTimeMs the leader's stamp, from which retention measures age (R11); a stamp below the previous
+     *     batch's is raised to it
      */
-    void append(ByteBuffer batches);
+    void append(ByteBuffer batches, long appendTimeMs);
 
     /**
      * Removes, in one WAL entry, the history entries above {@code position.epoch()} and the records and producer state
@@ -74,9 +78,12 @@ public interface PartitionLog {
 
     /**
      * Returns the log start that the limits call for (-1 means no limit), at most the high watermark (R11). Age is
-     * measured by the broker's clock at append, not by record timestamps.
+     * measured from the leader's stamp to {@code nowMs}, not by record timestamps.
      */
-    long findRetentionOffset(long retentionMs, long retentionBytes);
+    long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes);
+
+    /** Returns the stamps of the batches from {@code offset} to {@code endOffset}, which {@link #viewCached} just returned. */
+    List<AppendTime> listCachedAppendTimes(long offset, long endOffset);
 
     /**
      * Returns a heap copy of whole batches, from the one that contains {@code offset} up to {@code endOffset} or {@code

@@ -77,17 +77,16 @@ final class StoreJournal {
         wal.appendEntry(entry);
     }
 
-    void appendBatches(LogState log, ByteBuffer batches) {
+    void appendBatches(LogState log, ByteBuffer batches, long appendTimeMs) {
         writeMetadataIndex();
-        long nowMs = context.loop().getWallClockMs();
-        long address =
-                wal.appendBatches(log.getPartitionId(), log.getHighWatermark(), nowMs, batches) - batches.position();
+        long address = wal.appendBatches(log.getPartitionId(), log.getHighWatermark(), appendTimeMs, batches)
+                - batches.position();
         CachedBatches cachedBatches = log.getCachedBatches();
         int previousCount = cachedBatches.getCount();
         for (int position = batches.position();
                 position < batches.limit();
                 position += BatchHeader.getBatchSize(batches, position)) {
-            cachedBatches.addBatch(batches, position, address + position, nowMs);
+            cachedBatches.addBatch(batches, position, address + position, appendTimeMs);
         }
         checkpointer.getSchedule().recordBatches(cachedBatches.getCount() - previousCount);
         state.markDirty(log);

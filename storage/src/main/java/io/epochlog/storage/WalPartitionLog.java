@@ -102,7 +102,7 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void append(ByteBuffer batches) {
+    public void append(ByteBuffer batches, long appendTimeMs) {
         checkNotDeleted();
         if (!batches.hasRemaining()) {
             return;
@@ -113,7 +113,7 @@ final class WalPartitionLog implements PartitionLog {
                     .removeEvicted(journal.getCheckpointer().getSchedule().getIndexStartAddress());
         }
         int firstIndex = log.getCachedBatches().getCount();
-        journal.appendBatches(log, batches);
+        journal.appendBatches(log, batches, appendTimeMs);
         producers.handleAppend(firstIndex);
         durability.recordEndPosition(getEndPosition());
     }
@@ -168,8 +168,13 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public long findRetentionOffset(long retentionMs, long retentionBytes) {
-        return log.findRetentionOffset(context.loop().getWallClockMs(), retentionMs, retentionBytes);
+    public long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
+        return log.findRetentionOffset(nowMs, retentionMs, retentionBytes);
+    }
+
+    @Override
+    public List<AppendTime> listCachedAppendTimes(long offset, long endOffset) {
+        return log.getCachedBatches().listAppendTimes(offset, endOffset);
     }
 
     @Override

@@ -157,7 +157,7 @@ final class ModelChecker {
             buffer.put(batch.duplicate());
             model = model.addBatch(batch);
         }
-        getLog(index).append(buffer.flip().position(startPosition));
+        getLog(index).append(buffer.flip().position(startPosition), TestBatches.APPEND_TIME_MS);
         recordVersion(index, model);
     }
 
@@ -173,7 +173,7 @@ final class ModelChecker {
     private void advanceLogStart(int index) {
         PartitionLog log = getLog(index);
         long offset = random.nextBoolean()
-                ? log.findRetentionOffset(-1, random.nextInt(20_000))
+                ? log.findRetentionOffset(0, -1, random.nextInt(20_000))
                 : random.nextLong(log.getLogStartOffset(), log.getHighWatermark() + 1);
         log.advanceLogStart(offset);
         recordVersion(index, getModel(index).withLogStart(offset));

@@ -96,11 +96,12 @@ class ProducerStateTest {
         PartitionLog log = fixture.getLog();
         log.advanceHighWatermark(11);
         long dayMs = TimeUnit.DAYS.toMillis(1);
-        assertThat(log.findRetentionOffset(dayMs, -1))
+        assertThat(log.findRetentionOffset(fixture.node.getWallClockMs(), dayMs, -1))
                 .as("record timestamps are 0")
                 .isZero();
         fixture.node.shiftWallClock(400 * dayMs);
-        assertThat(log.findRetentionOffset(dayMs, -1)).isEqualTo(11);
+        assertThat(log.findRetentionOffset(fixture.node.getWallClockMs(), dayMs, -1))
+                .isEqualTo(11);
         log.advanceLogStart(11);
         fixture.evictCache();
         assertThat(fixture.listFiles(".segment")).isEmpty();

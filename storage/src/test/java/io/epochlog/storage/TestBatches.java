@@ -10,6 +10,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Builds record batches with Kafka's encoder. */
 final class TestBatches {
+    static final long APPEND_TIME_MS = 1_800_000_000_000L;
+
     private TestBatches() {}
 
     /** The producer fields of a batch. */
@@ -52,7 +54,7 @@ final class TestBatches {
                 valueBytes,
                 Compression.NONE,
                 new long[recordCount]);
-        log.append(batch);
+        log.append(batch, APPEND_TIME_MS);
         return batch;
     }
 

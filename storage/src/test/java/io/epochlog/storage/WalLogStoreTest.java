@@ -130,11 +130,11 @@ class WalLogStoreTest {
         log.startEpoch(1);
         for (int round = 0; round < 200; round++) {
             TestBatches.appendBatch(log, new Sequence(1, 0, round), 1, 200_000);
-            assertThat(log.findRetentionOffset(0, 0))
+            assertThat(log.findRetentionOffset(fixture.node.getWallClockMs(), 0, 0))
                     .as("retention stops at the high watermark")
                     .isEqualTo(round);
             log.advanceHighWatermark(round + 1);
-            log.advanceLogStart(log.findRetentionOffset(-1, retentionBytes));
+            log.advanceLogStart(log.findRetentionOffset(fixture.node.getWallClockMs(), -1, retentionBytes));
             fixture.simulation.runForMs(20);
             assertThat(fixture.disk.listFiles("logs").stream()
                             .mapToLong(fixture.disk::getFileSize)
@@ -206,7 +206,7 @@ class WalLogStoreTest {
         for (LogPosition position : List.of(new LogPosition(3, 5), new LogPosition(2, 2))) {
             ByteBuffer batch = TestBatches.createBatch(
                     position.offset(), position.epoch(), Sequence.NONE, 10, Compression.NONE, 0);
-            assertThatThrownBy(() -> fixture.getLog().append(batch))
+            assertThatThrownBy(() -> fixture.getLog().append(batch, TestBatches.APPEND_TIME_MS))
                     .hasMessageContaining("expectedOffset=2 and lastEpoch=3");
         }
         assertThat(fixture.getLog().getLogEndOffset()).isEqualTo(2);

@@ -18,7 +18,7 @@ public final class SimulatedNode {
     /** The name of {@link NodeRuntime#loop} for {@link #stallLoops}. */
     public static final String STATE_THREAD_NAME = "state";
 
-    private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+    public static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
     private static final long MAX_CLOCK_ORIGIN_NANOS = TimeUnit.DAYS.toNanos(1);
 
     private final Simulation simulation;

@@ -78,7 +78,7 @@ final class CommittedLogTest {
         PartitionLog leaderLog = createLeaderLog(1);
 
         assertViolation(() -> committed.checkLeader(0, leaderLog), "P1", "lacks records");
-        leaderLog.append(createBatch(2, 1, 12));
+        leaderLog.append(createBatch(2, 1, 12), 0);
         assertViolation(() -> committed.checkLeader(0, leaderLog), "P1", "lacks records");
     }
 
@@ -105,7 +105,7 @@ final class CommittedLogTest {
     void detectsDivergenceAmongBatchesThatItNeverSaw() throws IOException {
         committed.recordCommit(createHistory(), 3);
         PartitionLog log = createLeaderLog(2);
-        log.append(createBatch(2, 2, 13));
+        log.append(createBatch(2, 2, 13), 0);
 
         assertViolation(() -> committed.checkLeader(1, log), "P1", "lacks records committed up to offset=3");
         committed.applyForcedElection(2, log);
@@ -125,7 +125,7 @@ final class CommittedLogTest {
         PartitionLog log = store.getOrCreateLog(PARTITION_ID);
         log.startEpoch(1);
         for (int offset = 0; offset < recordCount; offset++) {
-            log.append(createBatch(1, offset, 10L + offset));
+            log.append(createBatch(1, offset, 10L + offset), 0);
         }
         log.startEpoch(2);
         return log;

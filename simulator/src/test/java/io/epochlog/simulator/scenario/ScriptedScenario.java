@@ -20,6 +20,7 @@ import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.StorageListener;
 import io.epochlog.storage.StorageSettings;
 import io.epochlog.storage.WalLogStore;
+import io.epochlog.testkit.SimulatedNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -179,7 +180,7 @@ final class ScriptedScenario extends Scenario {
                 ByteBuffer batch = KafkaTestClient.createBatch(epoch, offset - startOffset, recordsPerBatch)
                         .buffer();
                 BatchHeader.assignPosition(batch, 0, offset, epoch);
-                log.append(batch);
+                log.append(batch, SimulatedNode.WALL_CLOCK_ORIGIN_MS);
             }
         }
         log.advanceHighWatermark(highWatermark);
