@@ -10,6 +10,7 @@
   <modules>
     <module>runtime</module>
     <module>testkit</module>
+    <module>leak-check</module>
     <module>metadata</module>
     <module>raft</module>
     <module>storage</module>
@@ -32,6 +33,7 @@
     <kafka.version>4.4.0</kafka.version>
     <!-- bin/epochlog overrides this, so that its builds do not disturb a concurrent ./mvnw run. -->
     <output.directory>target</output.directory>
+    <excludedGroups>long</excludedGroups>
   </properties>
 
   <dependencyManagement>
@@ -151,6 +153,9 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <epochlog.home>${maven.multiModuleProjectDirectory}</epochlog.home>
+            <!-- These two apply to the modules that depend on leak-check. -->
+            <io.netty.customResourceLeakDetector>io.epochlog.leakcheck.RecordingLeakDetector</io.netty.customResourceLeakDetector>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
           </systemPropertyVariables>
         </configuration>
       </plugin>
@@ -199,6 +204,25 @@
   </build>
 
   <profiles>
+    <!-- Adds the tests with @Tag("long"). -->
+    <profile>
+      <id>long-tests</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
+    <!-- -Dtest=Name runs the named test whatever its tags. -->
+    <profile>
+      <id>named-tests</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <!-- Error Prone and NullAway check main sources. -Dquick skips them for builds that only run the product. -->
     <profile>
       <id>static-analysis</id>

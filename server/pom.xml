@@ -13,6 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-leak-check</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
       <artifactId>epochlog-broker</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -222,6 +222,10 @@ public final class LocalCluster {
         getRunningProcess(nodeId).pauseProcess();
     }
 
+    public boolean isPaused(int nodeId) {
+        return findProcess(nodeId).filter(NodeProcess::isPaused).isPresent();
+    }
+
     public void resumeNode(int nodeId) {
         getRunningProcess(nodeId).sendSignal("CONT");
     }

@@ -19,21 +19,21 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartitionInfo;
 
 /** Observes a cluster through its metrics, the admin API and the command line. Confined to the test's thread. */
-final class ClusterControl {
+public final class ClusterControl {
     private final ClusterFixture fixture;
 
-    ClusterControl(ClusterFixture fixture) {
+    public ClusterControl(ClusterFixture fixture) {
         this.fixture = fixture;
     }
 
-    static void waitUntil(String expectation, BooleanSupplier condition) {
+    public static void waitUntil(String expectation, BooleanSupplier condition) {
         assertThat(Polling.waitUntil(StockClients.TIMEOUT, condition))
                 .as("%s within %s", expectation, StockClients.TIMEOUT)
                 .isTrue();
     }
 
     /** Runs an epochlog command in this JVM. */
-    CommandResult runCommand(String... arguments) {
+    public CommandResult runCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(arguments));
         command.addAll(List.of("--bootstrap-server", fixture.getBootstrapServers()));
         StringWriter output = new StringWriter();
@@ -46,7 +46,7 @@ final class ClusterControl {
     }
 
     /** P2: requires complete ISRs and identical replicas, and returns the number of compared records. */
-    long verifyReplicas() {
+    public long verifyReplicas() {
         fixture.getCluster().waitUntilHealthy();
         return runCommand("cluster", "verify", "--json")
                 .assertSuccess()
@@ -56,14 +56,14 @@ final class ClusterControl {
     }
 
     /** Requires all controllers to be running. */
-    long sumControllerMetric(String name) {
+    public long sumControllerMetric(String name) {
         return fixture.getCluster().getControllers().stream()
                 .mapToLong(node -> fixture.readMetric(node.id(), name))
                 .sum();
     }
 
     /** Waits until all controllers have caught up and agree on the active one, and returns its ID. */
-    int waitForActiveController() {
+    public int waitForActiveController() {
         List<NodeSpec> controllers = fixture.getCluster().getControllers();
         Set<Long> leaderIds = new HashSet<>();
         waitUntil("the controllers agree on a leader", () -> {
@@ -77,12 +77,12 @@ final class ClusterControl {
     }
 
     /** Returns the leader of each partition of {@code topic}, or -1. */
-    List<Integer> fetchLeaderIds(String topic) {
+    public List<Integer> fetchLeaderIds(String topic) {
         return fetchPartitions(topic).stream().map(ClusterControl::getLeaderId).toList();
     }
 
     /** Waits until every broker leads its share of {@code topic}, so that a fault of any broker affects leaders. */
-    void waitForPreferredLeaders(String topic) {
+    public void waitForPreferredLeaders(String topic) {
         waitUntil(
                 "every partition has its preferred leader and a complete ISR",
                 () -> fetchPartitions(topic).stream()
@@ -93,7 +93,7 @@ final class ClusterControl {
     }
 
     /** Starts a stopped broker and waits for its registration. */
-    void startBroker(int brokerId) {
+    public void startBroker(int brokerId) {
         fixture.getCluster().startNode(brokerId);
         waitUntil("broker " + brokerId + " is live", () -> {
             CommandResult result = runCommand("broker", "list", "--json");
@@ -106,7 +106,7 @@ final class ClusterControl {
     }
 
     /** Stops all of {@code nodeIds} before the first one exits, so that none reacts to the failure of another. */
-    void killTogether(List<Integer> nodeIds) {
+    public void killTogether(List<Integer> nodeIds) {
         nodeIds.forEach(fixture.getCluster()::pauseNode);
         nodeIds.forEach(fixture.getCluster()::killNode);
     }

@@ -42,15 +42,15 @@ import org.apache.kafka.common.TopicPartition;
  *   <li>P5: {@link #assertFailover} limits the stall that clients observe.
  * </ul>
  */
-final class VerifiedLoad implements AutoCloseable {
-    static final Duration STALL_LIMIT = Duration.ofSeconds(5);
+public final class VerifiedLoad implements AutoCloseable {
+    public static final Duration STALL_LIMIT = Duration.ofSeconds(5);
 
     /** The timeouts that docs/clients.md publishes. */
-    static final Map<String, String> CLIENT_TIMEOUTS =
+    public static final Map<String, String> CLIENT_TIMEOUTS =
             Map.of("request.timeout.ms", "2000", "socket.connection.setup.timeout.ms", "2000");
 
     /** Workload overrides for a topic with one partition. */
-    static final Map<String, String> ONE_PARTITION =
+    public static final Map<String, String> ONE_PARTITION =
             Map.of("brokers", "1", "partitions_per_broker", "1", "producers_per_broker", "4", "rate_per_broker", "200");
 
     private static final int GROUP_COUNT = 2;
@@ -85,7 +85,7 @@ final class VerifiedLoad implements AutoCloseable {
     private final CommitProbe commitProbe;
 
     /** Starts the clients on a new topic with a replica on every broker, and returns once records flow. */
-    VerifiedLoad(ClusterFixture fixture, Map<String, String> workloadOverrides) throws Exception {
+    public VerifiedLoad(ClusterFixture fixture, Map<String, String> workloadOverrides) throws Exception {
         control = new ClusterControl(fixture);
         Map<String, String> overrides = new HashMap<>(workloadOverrides);
         CLIENT_TIMEOUTS.forEach((key, value) -> {
@@ -120,16 +120,16 @@ final class VerifiedLoad implements AutoCloseable {
         }
     }
 
-    VerifiedLoad(ClusterFixture fixture) throws Exception {
+    public VerifiedLoad(ClusterFixture fixture) throws Exception {
         this(fixture, Map.of());
     }
 
     /** A step of a test. */
-    interface FaultAction {
+    public interface FaultAction {
         void run() throws Exception;
     }
 
-    String getTopic() {
+    public String getTopic() {
         return context.names().getTopicName(0);
     }
 
@@ -142,7 +142,7 @@ final class VerifiedLoad implements AutoCloseable {
     }
 
     /** P5: runs {@code action}, and requires service to resume in the state that it leaves, within the limit. */
-    void assertFailover(String description, FaultAction action) throws Exception {
+    public void assertFailover(String description, FaultAction action) throws Exception {
         RunQueueDelay delay = new RunQueueDelay();
         long stallMs = measureStallMs(action);
         assertStall(description + " (client run queue delay " + delay.measureMaxDelayMs() + " ms)", stallMs);
@@ -152,7 +152,7 @@ final class VerifiedLoad implements AutoCloseable {
      * P5 for faults during which the promises require partitions to be unavailable: the limit applies from the end of
      * {@code action}, which makes an election possible, until the backlog is delivered.
      */
-    void assertRecovery(String description, FaultAction action) throws Exception {
+    public void assertRecovery(String description, FaultAction action) throws Exception {
         AtomicLong recoveryMs = new AtomicLong();
         long outageMs = measureStallMs(() -> {
             action.run();
@@ -164,13 +164,13 @@ final class VerifiedLoad implements AutoCloseable {
         assertStall(description + " (end of an outage of " + outageMs + " ms)", recoveryMs.get());
     }
 
-    static void assertStall(String description, long stallMs) {
+    public static void assertStall(String description, long stallMs) {
         printStall(description, stallMs);
         assertThat(stallMs).as("longest stall in ms: %s", description).isLessThanOrEqualTo(STALL_LIMIT.toMillis());
     }
 
     /** P1: no write is acknowledged for {@code duration}, although the producers keep sending. */
-    void assertWritesRefused(Duration duration) throws InterruptedException {
+    public void assertWritesRefused(Duration duration) throws InterruptedException {
         // Acknowledgements of earlier commits may still be in transit.
         int startSecond = getSecond() + 1;
         context.clock().sleepUntil(startSecond * US_PER_SECOND + duration.toMillis() * 1_000);
@@ -182,7 +182,7 @@ final class VerifiedLoad implements AutoCloseable {
     }
 
     /** Waits until each record that is due by the end of this second is acknowledged and delivered to both groups. */
-    void waitForDelivery() {
+    public void waitForDelivery() {
         waitForDelivery(getSecond() + 1);
     }
 
@@ -200,7 +200,7 @@ final class VerifiedLoad implements AutoCloseable {
     }
 
     /** Stops the load, has a new group read the whole topic, and checks P1 to P4. */
-    void verifyHistory() {
+    public void verifyHistory() {
         waitForDelivery();
         commitProbe.waitForProgress();
         Verification verification = finishHistory();
@@ -209,7 +209,7 @@ final class VerifiedLoad implements AutoCloseable {
     }
 
     /** Stops the clients once a new group has read the whole topic or a violation is found. */
-    Verification finishHistory() {
+    public Verification finishHistory() {
         producerPool.close();
         startGroup(GROUP_COUNT);
         Verifier verifier = context.verifier();
