@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of the log file and the snapshot file. */
 sealed interface FileRecord {
+    Codec<FileRecord> CODEC = Codec.deriveFrom(FileRecord.class);
+
     /** First record of the log file. The entries follow {@code base}. */
     @WireTag(1)
     record LogStart(int nodeId, List<Integer> voterIds, LogPosition base) implements FileRecord {}

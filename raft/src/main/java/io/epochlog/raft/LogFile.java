@@ -4,6 +4,7 @@ import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.RecordFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ final class LogFile {
     private LogPosition base = LogPosition.EMPTY;
     private int term;
     private @Nullable UUID clusterId;
-    private @Nullable RecordFile file;
+    private @Nullable RecordFile<FileRecord> file;
 
     LogFile(Disk disk, QuorumConfig config) {
         this.disk = disk;
@@ -47,8 +48,9 @@ final class LogFile {
         disk.syncDirectory("");
         disk.syncDirectory(DIRECTORY);
         boolean logExists = disk.exists(PATH);
-        boolean logIntact =
-                logExists ? RecordFile.readRecords(disk, PATH, this::applyRecord) : !disk.exists(SnapshotFile.PATH);
+        boolean logIntact = logExists
+                ? RecordFile.readRecords(disk, PATH, FileRecord.CODEC, this::applyRecord)
+                : !disk.exists(SnapshotFile.PATH);
         Optional<Snapshot> storedSnapshot = SnapshotFile.readSnapshot(disk);
         Snapshot snapshot = storedSnapshot.orElse(Snapshot.EMPTY);
         boolean damaged =
@@ -134,7 +136,7 @@ final class LogFile {
         }
         records.add(new FileRecord.Term(term));
         records.addAll(entries);
-        file = RecordFile.replaceFile(disk, PATH, records);
+        file = RecordFile.replaceFile(disk, PATH, FileRecord.CODEC, records);
     }
 
     private void preserveDamagedFiles(boolean snapshotDamaged) throws IOException {

@@ -2,6 +2,7 @@ package io.epochlog.raft;
 
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.RecordFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class SnapshotFile {
             records.add(new FileRecord.SnapshotBytes(bytes.slice(bytes.position(), length)));
             bytes.position(bytes.position() + length);
         }
-        RecordFile.replaceFile(disk, PATH, records).close();
+        RecordFile.replaceFile(disk, PATH, FileRecord.CODEC, records).close();
     }
 
     /** Returns {@link Snapshot#EMPTY} if the file is absent, and nothing if it is damaged. */
@@ -34,7 +35,7 @@ final class SnapshotFile {
             return Optional.of(Snapshot.EMPTY);
         }
         List<Snapshot> started = new ArrayList<>();
-        boolean intact = RecordFile.readRecords(disk, PATH, record -> {
+        boolean intact = RecordFile.readRecords(disk, PATH, FileRecord.CODEC, record -> {
             if (record instanceof FileRecord.SnapshotStart start && started.isEmpty()) {
                 started.add(new Snapshot(start.position(), ByteBuffer.allocate(start.sizeBytes())));
             } else if (record instanceof FileRecord.SnapshotBytes part && !started.isEmpty()) {

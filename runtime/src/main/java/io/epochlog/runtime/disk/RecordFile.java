@@ -1,9 +1,7 @@
-package io.epochlog.raft;
+package io.epochlog.runtime.disk;
 
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.Codec;
-import io.epochlog.runtime.disk.Disk;
-import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.runtime.network.PeerNetwork;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,38 +16,46 @@ import java.util.zip.CRC32C;
  * <p>The header holds a length that is known to be durable. An invalid record below that length is damage; at or above
  * it, it is a write torn by a crash.
  */
-final class RecordFile implements Closeable {
+public final class RecordFile<T> implements Closeable {
     private static final int MAGIC = 0x454C5246;
     private static final int VERSION = 1;
     private static final int HEADER_BYTES = 20;
     private static final int FRAME_BYTES = 8;
     private static final int MAX_TRANSFER_BYTES = 1024 * 1024;
-    private static final Codec<FileRecord> CODEC = Codec.deriveFrom(FileRecord.class);
 
     private final DiskFile file;
+    private final Codec<T> codec;
     private long sizeBytes = HEADER_BYTES;
 
-    private RecordFile(DiskFile file) {
+    private RecordFile(DiskFile file, Codec<T> codec) {
+        this.codec = codec;
         this.file = file;
     }
 
     /** Atomically and durably replaces {@code path} with {@code records}, and returns it open for appending. */
-    static RecordFile replaceFile(Disk disk, String path, List<? extends FileRecord> records) throws IOException {
+    public static <T> RecordFile<T> replaceFile(Disk disk, String path, Codec<T> codec, List<? extends T> records)
+            throws IOException {
         String temporaryPath = path + ".tmp";
-        RecordFile created = new RecordFile(disk.open(temporaryPath));
-        created.file.truncate(0);
-        for (FileRecord record : records) {
-            created.appendRecord(record);
+        RecordFile<T> created = new RecordFile<>(disk.open(temporaryPath), codec);
+        try {
+            created.file.truncate(0);
+            for (T record : records) {
+                created.appendRecord(record);
+            }
+            created.writeHeader();
+            created.file.sync();
+            disk.rename(temporaryPath, path);
+            disk.syncDirectory(path.substring(0, path.lastIndexOf('/')));
+            return created;
+        } catch (IOException e) {
+            created.close();
+            throw e;
         }
-        created.writeHeader();
-        created.file.sync();
-        disk.rename(temporaryPath, path);
-        disk.syncDirectory(path.substring(0, path.lastIndexOf('/')));
-        return created;
     }
 
     /** Passes the valid prefix of an existing file to {@code consumer}, and returns false if the file is damaged. */
-    static boolean readRecords(Disk disk, String path, Consumer<FileRecord> consumer) throws IOException {
+    public static <T> boolean readRecords(Disk disk, String path, Codec<T> codec, Consumer<T> consumer)
+            throws IOException {
         try (DiskFile file = disk.open(path)) {
             long durableBytes = readDurableBytes(file, path);
             long fileBytes = file.getSize();
@@ -65,15 +71,15 @@ final class RecordFile implements Closeable {
                 if (frame.getInt() != computeChecksum(position, body)) {
                     break;
                 }
-                consumer.accept(CODEC.decode(body));
+                consumer.accept(codec.decode(body));
                 position += FRAME_BYTES + length;
             }
             return position >= durableBytes;
         }
     }
 
-    void appendRecord(FileRecord record) throws IOException {
-        ByteBuffer body = CODEC.encode(record);
+    public void appendRecord(T record) throws IOException {
+        ByteBuffer body = codec.encode(record);
         int length = body.remaining();
         file.write(
                 ByteBuffer.allocate(FRAME_BYTES)
@@ -90,9 +96,13 @@ final class RecordFile implements Closeable {
     }
 
     /** Makes the records durable. The new header reaches the disk later; until then the old one is a lower bound. */
-    void sync() throws IOException {
+    public void sync() throws IOException {
         file.sync();
         writeHeader();
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
     }
 
     @Override
