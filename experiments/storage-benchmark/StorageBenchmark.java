@@ -8,6 +8,7 @@ import io.epochlog.server.disk.FileDisk;
 import io.epochlog.server.loop.ThreadLoop;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
 import io.epochlog.storage.SequenceCheck;
 import io.epochlog.storage.StorageListener;
 import io.epochlog.storage.StorageSettings;
@@ -198,7 +199,8 @@ public final class StorageBenchmark implements StorageListener, Metrics {
     private void replayLog(int index, long offset) {
         PartitionLog log = logs[index];
         if (offset < log.getLogEndOffset()) {
-            log.read(offset, log.getLogEndOffset(), 1 << 20, batches -> {
+            log.read(offset, log.getLogEndOffset(), 1 << 20, ReadPriority.CONSUMER, result -> {
+                ByteBuffer batches = result.getBatchesOrEmpty();
                 replayedBytes += batches.remaining();
                 replayLog(index, verifyBatches(batches, index, offset));
             });

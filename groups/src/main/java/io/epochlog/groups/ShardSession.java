@@ -4,6 +4,8 @@ import io.epochlog.replication.AppendResult;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -159,18 +161,20 @@ final class ShardSession {
             });
             return;
         }
-        leader.getLog().read(offset, endOffset, thread.getSettings().maxBatchBytes(), batches -> {
+        leader.getLog().read(offset, endOffset, thread.getSettings().maxBatchBytes(), ReadPriority.CONSUMER, result -> {
             if (closed) {
                 return;
             }
-            if (!batches.hasRemaining()) {
+            if (!(result instanceof ReadResult.Batches success)) {
                 LOG.warn(
-                        "Cannot read offsets partition {} at offset={}",
+                        "Cannot read offsets partition {} at offset={}: {}",
                         leader.getPartitionId().index(),
-                        offset);
+                        offset,
+                        result);
                 close("a read failed");
                 return;
             }
+            ByteBuffer batches = success.batches();
             long nextOffset = BatchHeader.findEndOffset(batches);
             thread.postTask(() -> {
                 loader.addBatches(batches);

@@ -1,9 +1,12 @@
 package io.epochlog.groups;
 
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
 import io.epochlog.testkit.Simulation;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -60,7 +63,8 @@ final class InMemoryLog {
         return highWatermark;
     }
 
-    public void read(long offset, long readEndOffset, int maxBytes, Consumer<ByteBuffer> callback) {
+    public void read(
+            long offset, long readEndOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         for (ByteBuffer batch : batches.subMap(offset, readEndOffset).values()) {
             if (readsFail || (bytes.size() > 0 && bytes.size() + batch.remaining() > maxBytes)) {
@@ -68,6 +72,11 @@ final class InMemoryLog {
             }
             bytes.write(batch.array(), batch.arrayOffset() + batch.position(), batch.remaining());
         }
-        simulation.scheduleNanos(100_000, () -> callback.accept(ByteBuffer.wrap(bytes.toByteArray())));
+        simulation.scheduleNanos(
+                100_000,
+                () -> callback.accept(
+                        bytes.size() == 0
+                                ? ReadResult.Failure.DAMAGED
+                                : new ReadResult.Batches(ByteBuffer.wrap(bytes.toByteArray()), List.of())));
     }
 }

@@ -6,6 +6,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,10 +162,10 @@ final class Subscription {
             return;
         }
         lane.beginRead();
-        log.read(readOffset, endOffset, maxBytes, result -> {
+        log.read(readOffset, endOffset, maxBytes, ReadPriority.REBUILD, result -> {
             lane.endRead();
             if (!closed) {
-                sendBatches(lane, result);
+                sendBatches(lane, result.getBatchesOrEmpty());
             }
         });
     }

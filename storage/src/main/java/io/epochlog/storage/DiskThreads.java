@@ -12,10 +12,13 @@ final class DiskThreads {
     private final EventLoop walThread;
     private final Worker maintenanceWorker;
     private final List<Worker> writers = new ArrayList<>();
-    private final List<Worker> readers = new ArrayList<>();
+    private final List<Reader> readers = new ArrayList<>();
 
     /** A thread, and the segment reader and buffer that only it uses. */
     record Worker(EventLoop thread, SegmentReader segmentReader, AlignedBuffer writeBuffer) {}
+
+    /** A reader thread's queue, and the segment reader that only its tasks use. */
+    record Reader(ReadQueue queue, SegmentReader segmentReader) {}
 
     DiskThreads(NodeRuntime runtime, StorageSettings settings, StorageMetrics metrics) {
         Function<String, Worker> startWorker = name -> new Worker(
@@ -28,7 +31,9 @@ final class DiskThreads {
             writers.add(startWorker.apply("segment-writer-" + index));
         }
         for (int index = 0; index < settings.readerThreadCount(); index++) {
-            readers.add(startWorker.apply("segment-reader-" + index));
+            Worker worker = startWorker.apply("segment-reader-" + index);
+            ReadQueue queue = new ReadQueue(worker.thread(), settings.retryDelayMs(), metrics.transientReadFailures);
+            readers.add(new Reader(queue, worker.segmentReader()));
         }
     }
 
@@ -49,16 +54,16 @@ final class DiskThreads {
         return writers;
     }
 
-    Worker getReader(PartitionId partitionId) {
+    Reader getReader(PartitionId partitionId) {
         return readers.get(Math.floorMod(partitionId.topicId().hashCode() + partitionId.index(), readers.size()));
     }
 
     /** Runs {@code task} on the maintenance thread after all reads submitted so far, so that it can delete their files. */
     void executeAfterReads(Runnable task) {
         Runnable chain = () -> getMaintenanceThread().execute(task);
-        for (Worker reader : readers) {
+        for (Reader reader : readers) {
             Runnable next = chain;
-            chain = () -> reader.thread().execute(next);
+            chain = () -> reader.queue().executeAfterReads(next);
         }
         chain.run();
     }

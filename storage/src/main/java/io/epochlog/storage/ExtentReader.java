@@ -3,7 +3,6 @@ package io.epochlog.storage;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -73,7 +72,7 @@ final class ExtentReader {
                 }
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot open path=" + path, e);
+            throw new TransientReadException(path, e);
         }
     }
 

@@ -28,7 +28,7 @@ record FileCleanup(StoreContext context, Checkpoint checkpoint) {
                     deleteFile(released.getPath());
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | TransientReadException e) {
             LOG.warn("Cannot delete unused files; the next checkpoint retries: {}", e.toString());
         }
     }

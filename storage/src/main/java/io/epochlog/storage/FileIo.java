@@ -5,14 +5,23 @@ import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
  * Blocking file operations with the store's failure policy. A failed write throws {@link IOException} and may be
- * retried. A failed sync throws {@link UncheckedIOException}, which stops the process. A failed read is damage.
+ * retried. A failed sync throws {@link UncheckedIOException}, which stops the process. A read that keeps failing is
+ * damage. A file that cannot be opened for another reason throws {@link TransientReadException}.
  */
 final class FileIo {
     static final int FORMAT_VERSION = 1;
+
+    private static final int READ_ATTEMPT_COUNT = 3;
+
+    /** EIO, EUCLEAN and EBADMSG, with which Linux reports an unreadable inode. Java exposes only the text. */
+    private static final List<String> MEDIA_ERRORS =
+            List.of("Input/output error", "Structure needs cleaning", "Bad message");
 
     private FileIo() {}
 
@@ -86,7 +95,7 @@ final class FileIo {
 
     /** Copies a file and syncs the copy, but not its directory. */
     static void copyFile(Disk disk, String sourcePath, String targetPath) throws IOException {
-        try (DiskFile source = disk.open(sourcePath);
+        try (DiskFile source = disk.openForReading(sourcePath, false);
                 DiskFile target = disk.open(targetPath)) {
             long sizeBytes = source.getSize();
             ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, 1 << 20));
@@ -104,24 +113,39 @@ final class FileIo {
         try (DiskFile file = openExisting(disk, path, direct)) {
             return readOpenFile(file, path, target, position);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot open path=" + path, e);
+            throw new TransientReadException(path, e);
         }
     }
 
-    static DiskFile openExisting(Disk disk, String path, boolean direct) throws DamagedDataException, IOException {
-        if (!disk.exists(path)) {
-            throw new DamagedDataException("path=" + path + " is missing");
+    static DiskFile openExisting(Disk disk, String path, boolean direct) throws DamagedDataException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return disk.openForReading(path, direct);
+            } catch (NoSuchFileException e) {
+                throw new DamagedDataException("path=" + path + " is missing");
+            } catch (IOException e) {
+                if (MEDIA_ERRORS.stream().noneMatch(String.valueOf(e.getMessage())::endsWith)) {
+                    throw new TransientReadException(path, e);
+                }
+                if (attemptCount == READ_ATTEMPT_COUNT) {
+                    throw new DamagedDataException("cannot open path=" + path, e);
+                }
+            }
         }
-        return direct ? disk.openDirect(path) : disk.open(path);
     }
 
     static ByteBuffer readOpenFile(DiskFile file, String path, ByteBuffer target, long position)
             throws DamagedDataException {
-        try {
-            file.read(target, position);
-            return target.flip();
-        } catch (IOException e) {
-            throw new DamagedDataException("cannot read path=" + path + " at position=" + position, e);
+        int startPosition = target.position();
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                file.read(target.position(startPosition), position);
+                return target.flip();
+            } catch (IOException e) {
+                if (attemptCount == READ_ATTEMPT_COUNT) {
+                    throw new DamagedDataException("cannot read path=" + path + " at position=" + position, e);
+                }
+            }
         }
     }
 
@@ -130,7 +154,7 @@ final class FileIo {
         if (!disk.exists(path)) {
             return -1;
         }
-        try (DiskFile file = disk.open(path)) {
+        try (DiskFile file = disk.openForReading(path, false)) {
             return file.getSize();
         }
     }

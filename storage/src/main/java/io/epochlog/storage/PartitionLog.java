@@ -97,11 +97,8 @@ public interface PartitionLog {
     @Nullable
     ByteBuffer viewCached(long offset, long endOffset, int maxBytes);
 
-    /**
-     * Like {@link #readCached}, from wherever the batches are, with checksums verified. The result is empty if the log
-     * was meanwhile truncated, deleted or advanced past {@code offset}, or if the data is damaged.
-     */
-    void read(long offset, long endOffset, int maxBytes, Consumer<ByteBuffer> callback);
+    /** Like {@link #readCached}, from wherever the batches are, with checksums verified. */
+    void read(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback);
 
     /**
      * Finds the first record from the log start to the high watermark whose timestamp is at least {@code timestampMs},

@@ -12,6 +12,7 @@ final class StorageMetrics {
     final Metrics.Counter discardedBytes;
     final Metrics.Counter failedWrites;
     final Metrics.Counter segmentReads;
+    final Metrics.Counter transientReadFailures;
     final Metrics.Counter segmentTruncations;
     final Metrics.Counter indexRebuilds;
     final Metrics.Counter producerLoads;
@@ -32,6 +33,8 @@ final class StorageMetrics {
                 "storage_discarded_bytes_total", "Bytes freed inside extents that are still in use");
         failedWrites = metrics.createCounter("storage_failed_writes_total", "Writes that failed and were retried");
         segmentReads = metrics.createCounter("storage_segment_reads_total", "Reads that missed the tail cache");
+        transientReadFailures = metrics.createCounter(
+                "storage_transient_read_failures_total", "Reads that failed without evidence of damage");
         segmentTruncations =
                 metrics.createCounter("storage_segment_truncations_total", "Truncations that cut a segment");
         indexRebuilds = metrics.createCounter("storage_index_rebuilds_total", "Indexes rebuilt from their segments");

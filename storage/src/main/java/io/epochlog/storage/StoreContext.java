@@ -5,6 +5,7 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,25 +29,41 @@ record StoreContext(EventLoop loop, Disk disk, StorageSettings settings, DiskThr
         thread.execute(() -> attemptWrite(thread, task, onSuccess, 0));
     }
 
-    /** Runs {@code task} on the partition's reader thread, and then one of the callbacks on the state thread. */
+    /** Runs a read that appends or a truncation wait for. It is repeated after a transient failure. */
     <T> void readInBackground(
             PartitionId partitionId, ReadTask<T> task, Consumer<T> onSuccess, Consumer<DamagedDataException> onDamage) {
-        DiskThreads.Worker worker = threads.getReader(partitionId);
-        worker.thread().execute(() -> {
+        readInBackground(partitionId, ReadPriority.PRODUCER, task, onSuccess, onDamage, null);
+    }
+
+    /**
+     * Runs {@code task} on the partition's reader thread, and then one of the callbacks on the state thread. Without {@code
+     * onTransientFailure}, the task is repeated after such a failure.
+     */
+    <T> void readInBackground(
+            PartitionId partitionId,
+            ReadPriority priority,
+            ReadTask<T> task,
+            Consumer<T> onSuccess,
+            Consumer<DamagedDataException> onDamage,
+            @Nullable Runnable onTransientFailure) {
+        DiskThreads.Reader reader = threads.getReader(partitionId);
+        Runnable read = () -> {
             try {
-                T result = task.run(worker.segmentReader());
+                T result = task.run(reader.segmentReader());
                 loop.execute(() -> onSuccess.accept(result));
             } catch (DamagedDataException e) {
                 loop.execute(() -> onDamage.accept(e));
             }
-        });
+        };
+        reader.queue()
+                .submitRead(priority, read, onTransientFailure == null ? null : () -> loop.execute(onTransientFailure));
     }
 
     private <T> void attemptWrite(EventLoop thread, WriteTask<T> task, Consumer<T> onSuccess, long attemptCount) {
         try {
             T result = task.run();
             loop.execute(() -> onSuccess.accept(result));
-        } catch (IOException e) {
+        } catch (IOException | TransientReadException e) {
             metrics.failedWrites.increment();
             if (attemptCount % ATTEMPTS_PER_WARNING == 0) {
                 LOG.warn(

@@ -59,6 +59,17 @@ public record StoredLog(
         return marks.get(Search.countPrefix(marks.size(), index -> condition.test(marks.get(index))) - 1);
     }
 
+    /** Returns upper bounds of the stamps from {@code offset} to {@code endOffset}, a range within one segment. */
+    List<AppendTime> listAppendTimes(long offset, long endOffset) {
+        List<AppendTime> runs = new ArrayList<>();
+        for (RetentionMark mark : listSegmentsFrom(offset).getFirst().marks()) {
+            if (mark.offset() > offset && (runs.isEmpty() || runs.getLast().endOffset() < endOffset)) {
+                runs.add(new AppendTime(Math.min(mark.offset(), endOffset), mark.appendTimeMs()));
+            }
+        }
+        return runs;
+    }
+
     StoredLog truncateTo(RetentionMark end) {
         if (end.offset() >= getEndOffset()) {
             return this;

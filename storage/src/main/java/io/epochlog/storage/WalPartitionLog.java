@@ -200,22 +200,44 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void read(long offset, long endOffset, int maxBytes, Consumer<ByteBuffer> callback) {
+    public void read(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback) {
         ByteBuffer cached = readCached(offset, endOffset, maxBytes);
-        Consumer<ByteBuffer> onSuccess =
-                batches -> callback.accept(offset >= getLogStartOffset() ? batches : ByteBuffer.allocate(0));
-        Runnable onFailure = () -> callback.accept(ByteBuffer.allocate(0));
-        if (cached != null) {
-            Consumer<ByteBuffer> completion = discardIfStale(onSuccess, onFailure);
-            context.loop().execute(() -> completion.accept(cached));
+        long generation = log.getGeneration();
+        Consumer<ReadResult> completion = result -> callback.accept(validateResult(result, offset, generation));
+        if (cached != null || log.isDeleted()) {
+            ReadResult result = cached == null
+                    ? ReadResult.Failure.DELETED
+                    : new ReadResult.Batches(
+                            cached, log.getCachedBatches().listAppendTimes(offset, BatchHeader.findEndOffset(cached)));
+            context.loop().execute(() -> completion.accept(result));
             return;
         }
         context.metrics().segmentReads.increment();
         StoredLog storedLog = log.getStoredLog();
-        readFiles(
-                reader -> reader.readBatches(partitionId, storedLog, offset, endOffset, maxBytes),
-                onSuccess,
-                onFailure);
+        context.readInBackground(
+                partitionId,
+                priority,
+                reader -> {
+                    ByteBuffer batches = reader.readBatches(partitionId, storedLog, offset, endOffset, maxBytes);
+                    return new ReadResult.Batches(
+                            batches, storedLog.listAppendTimes(offset, BatchHeader.findEndOffset(batches)));
+                },
+                completion,
+                damage -> {
+                    if (generation == log.getGeneration()) {
+                        journal.reportDamage(log, damage);
+                    }
+                    completion.accept(ReadResult.Failure.DAMAGED);
+                },
+                () -> completion.accept(ReadResult.Failure.TRANSIENT));
+    }
+
+    /** Replaces the result of a read that began in {@code generation} if its batches may have left the log since. */
+    private ReadResult validateResult(ReadResult result, long offset, long generation) {
+        if (log.isDeleted() || offset < getLogStartOffset()) {
+            return ReadResult.Failure.DELETED;
+        }
+        return generation == log.getGeneration() ? result : ReadResult.Failure.TRUNCATED;
     }
 
     @Override
@@ -332,6 +354,7 @@ final class WalPartitionLog implements PartitionLog {
         }
         context.readInBackground(
                 partitionId,
+                ReadPriority.CONSUMER,
                 task,
                 discardIfStale(onSuccess, onFailure),
                 discardIfStale(
@@ -339,7 +362,8 @@ final class WalPartitionLog implements PartitionLog {
                             journal.reportDamage(log, damage);
                             onFailure.run();
                         },
-                        onFailure));
+                        onFailure),
+                onFailure);
     }
 
     /** R1: returns a completion that runs {@code onStale} instead if the log is truncated or deleted meanwhile. */

@@ -230,16 +230,18 @@ final class ModelChecker {
         long offset = random.nextLong(model.logStartOffset(), model.getEndOffset());
         long endOffset = choosePosition(index, offset + 1).offset();
         int maxBytes = random.nextInt(8_000);
-        ByteBuffer result = fixture.awaitResult(callback -> getLog(index).read(offset, endOffset, maxBytes, callback));
-        List<ByteBuffer> batches = TestBatches.splitBatches(result);
+        ReadResult result = fixture.awaitResult(
+                callback -> getLog(index).read(offset, endOffset, maxBytes, ReadPriority.CONSUMER, callback));
+        List<ByteBuffer> batches = TestBatches.splitBatches(result.getBatchesOrEmpty());
         if (batches.isEmpty()) {
             assertThat(hasDamage()).isTrue();
             return;
         }
         assertThat(batches.equals(model.listBatchesFrom(offset).subList(0, batches.size())))
                 .isTrue();
-        assertThat(BatchHeader.findEndOffset(result)).isLessThanOrEqualTo(endOffset);
-        assertThat(batches.size() == 1 || result.remaining() <= maxBytes).isTrue();
+        assertThat(BatchHeader.findEndOffset(result.getBatchesOrEmpty())).isLessThanOrEqualTo(endOffset);
+        assertThat(batches.size() == 1 || result.getBatchesOrEmpty().remaining() <= maxBytes)
+                .isTrue();
     }
 
     private void checkTimestamp(int index) {

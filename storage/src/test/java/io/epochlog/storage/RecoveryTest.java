@@ -181,8 +181,9 @@ class RecoveryTest {
         fixture.restartAfterPowerLoss();
         fixture.disk.replaceFile(indexPath, index.slice(0, index.limit() - 1));
         fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 800);
-        ByteBuffer result = fixture.awaitResult(callback -> fixture.getLog().read(3, 4, 1, callback));
-        assertThat(result).isEqualTo(batches.get(3));
+        ReadResult result =
+                fixture.awaitResult(callback -> fixture.getLog().read(3, 4, 1, ReadPriority.CONSUMER, callback));
+        assertThat(result.getBatchesOrEmpty()).isEqualTo(batches.get(3));
         assertThat(fixture.disk.readFile(indexPath)).isEqualTo(index);
     }
 

@@ -152,9 +152,7 @@ final class StoreFixture implements StorageListener {
     List<ByteBuffer> readLog(PartitionLog log) {
         List<ByteBuffer> batches = new ArrayList<>();
         for (long offset = log.getLogStartOffset(); offset < log.getLogEndOffset(); ) {
-            long startOffset = offset;
-            ByteBuffer result =
-                    awaitResult(callback -> log.read(startOffset, log.getLogEndOffset(), 1 << 16, callback));
+            ByteBuffer result = readFrom(log, offset).getBatchesOrEmpty();
             if (!result.hasRemaining()) {
                 break;
             }
@@ -162,6 +160,11 @@ final class StoreFixture implements StorageListener {
             offset = BatchHeader.findEndOffset(result);
         }
         return batches;
+    }
+
+    ReadResult readFrom(PartitionLog log, long offset) {
+        return awaitResult(
+                callback -> log.read(offset, log.getLogEndOffset(), 1 << 16, ReadPriority.CONSUMER, callback));
     }
 
     /** Checks a sequence as a leader does, loading the producer if necessary. */

@@ -61,14 +61,14 @@ class WalLogStoreTest {
     }
 
     @Test
-    void readThatOverlapsTruncationIsEmpty() {
+    void readThatOverlapsTruncationFails() {
         fixture.appendEpoch(1, 10, 10);
         fixture.evictCache();
-        ByteBuffer result = fixture.awaitResult(callback -> {
-            fixture.getLog().read(0, 10, 10_000, callback);
+        ReadResult result = fixture.awaitResult(callback -> {
+            fixture.getLog().read(0, 10, 10_000, ReadPriority.CONSUMER, callback);
             fixture.getLog().truncate(new LogPosition(1, 5), false, () -> {});
         });
-        assertThat(result.remaining()).isZero();
+        assertThat(result).isEqualTo(ReadResult.Failure.TRUNCATED);
     }
 
     @Test

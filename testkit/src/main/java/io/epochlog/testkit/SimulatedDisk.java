@@ -20,6 +20,7 @@ public final class SimulatedDisk implements Disk {
 
     private final RandomGenerator random;
     private final DirectoryTree tree = new DirectoryTree();
+    private final ReadFaults readFaults = new ReadFaults();
     private long capacityBytes = 1L << 40;
     private long usedBytes;
     private long operationCount;
@@ -46,8 +47,13 @@ public final class SimulatedDisk implements Disk {
         failsNextSync = true;
     }
 
-    /** Cancels {@link #crashAfterOperations} and {@link #failNextSync}. */
+    public ReadFaults getReadFaults() {
+        return readFaults;
+    }
+
+    /** Cancels {@link #crashAfterOperations}, {@link #failNextSync} and transient read faults. */
     public void clearFaults() {
+        readFaults.clearTransientFaults();
         crashOperationCount = NEVER;
         failsNextSync = false;
     }
@@ -85,6 +91,7 @@ public final class SimulatedDisk implements Disk {
     /** Closes all files and rolls the content back to {@code snapshot}, which may come from another disk. */
     public void restoreSnapshot(Snapshot snapshot) {
         tree.replaceEntries(snapshot.tree.getEntries());
+        readFaults.clearUnreadableRanges();
         handleContentReplaced();
     }
 
@@ -135,12 +142,21 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public DiskFile open(String path) throws IOException {
-        return new OpenFile(findOrCreateFile(path), false);
+        return new OpenFile(path, findOrCreateFile(path), false);
     }
 
     @Override
     public DiskFile openDirect(String path) throws IOException {
-        return new OpenFile(findOrCreateFile(path), true);
+        return new OpenFile(path, findOrCreateFile(path), true);
+    }
+
+    @Override
+    public DiskFile openForReading(String path, boolean direct) throws IOException {
+        readFaults.checkOpen();
+        if (!exists(path)) {
+            throw new NoSuchFileException(path);
+        }
+        return new OpenFile(path, findOrCreateFile(path), direct);
     }
 
     @Override
@@ -267,12 +283,14 @@ public final class SimulatedDisk implements Disk {
     }
 
     private final class OpenFile implements DiskFile {
+        private final String path;
         private final Inode inode;
         private final boolean direct;
         private final int generation = processGeneration;
         private boolean closed;
 
-        OpenFile(Inode inode, boolean direct) {
+        OpenFile(String path, Inode inode, boolean direct) {
+            this.path = path;
             this.inode = inode;
             this.direct = direct;
             openFileCount++;
@@ -281,6 +299,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public int read(ByteBuffer target, long position) throws IOException {
             checkAccess(target, position);
+            readFaults.checkRead(path, position, target.remaining());
             return inode.read(target, position);
         }
 

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.common;
 
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -43,7 +44,7 @@ public final class DiskReadLimiter {
         return Math.max(MIN_RESPONSE_BYTES, maxBytes / Math.max(1, responseCount));
     }
 
-    /** Reads committed batches from {@code offset}. The result is empty if {@code offset} has meanwhile left the log. */
+    /** Reads committed batches from {@code offset}. The result is empty if the read fails. */
     public void readCommitted(
             Supplier<@Nullable PartitionLog> logLookup, long offset, int maxReadBytes, Consumer<ByteBuffer> callback) {
         submitRead(maxReadBytes, release -> {
@@ -53,7 +54,12 @@ public final class DiskReadLimiter {
             };
             PartitionLog log = logLookup.get();
             if (log != null && offset >= log.getLogStartOffset() && offset < log.getHighWatermark()) {
-                log.read(offset, log.getHighWatermark(), maxReadBytes, completion);
+                log.read(
+                        offset,
+                        log.getHighWatermark(),
+                        maxReadBytes,
+                        ReadPriority.CONSUMER,
+                        result -> completion.accept(result.getBatchesOrEmpty()));
             } else {
                 completion.accept(ByteBuffer.allocate(0));
             }

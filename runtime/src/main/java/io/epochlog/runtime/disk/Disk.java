@@ -21,6 +21,13 @@ public interface Disk {
     /** Like {@link #open}, bypassing the page cache. Buffers must come from {@link #allocateAligned}. */
     DiskFile openDirect(String path) throws IOException;
 
+    /**
+     * Opens a file for reading only, like {@link #openDirect} if {@code direct}.
+     *
+     * @throws java.nio.file.NoSuchFileException if the file is absent; it is never created
+     */
+    DiskFile openForReading(String path, boolean direct) throws IOException;
+
     /** Allocates zeroed memory aligned to {@link #BLOCK_SIZE}, off-heap on a real disk. It is not freed promptly. */
     ByteBuffer allocateAligned(int sizeBytes);
 
@@ -52,7 +59,7 @@ public interface Disk {
 
     /** Returns the content of a file that exists. */
     default ByteBuffer readFile(String path) throws IOException {
-        try (DiskFile file = open(path)) {
+        try (DiskFile file = openForReading(path, false)) {
             ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
             file.read(content, 0);
             return content.flip();

@@ -70,11 +70,17 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public DiskFile openDirect(String path) throws IOException {
-        if (BLOCK_SIZE % blockSize != 0) {
-            throw new OperatorException("data.directory=%s has blockSize=%d, but direct I/O needs a divisor of %d"
-                    .formatted(root, blockSize, BLOCK_SIZE));
-        }
+        checkBlockSize();
         return new ChannelFile(openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
+    }
+
+    @Override
+    public DiskFile openForReading(String path, boolean direct) throws IOException {
+        if (!direct) {
+            return openReadOnly(resolvePath(path));
+        }
+        checkBlockSize();
+        return new ChannelFile(FileChannel.open(resolvePath(path), StandardOpenOption.READ, DIRECT), BLOCK_SIZE);
     }
 
     @Override
@@ -147,6 +153,13 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void close() throws IOException {
         lockChannel.close();
+    }
+
+    private void checkBlockSize() {
+        if (BLOCK_SIZE % blockSize != 0) {
+            throw new OperatorException("data.directory=%s has blockSize=%d, but direct I/O needs a divisor of %d"
+                    .formatted(root, blockSize, BLOCK_SIZE));
+        }
     }
 
     private Path resolvePath(String path) {

@@ -11,6 +11,7 @@ import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,7 +84,12 @@ public final class ReplicaChecker {
                 return false;
             }
             List<ByteBuffer> results = new ArrayList<>();
-            log.read(offset, endOffset, 1 << 20, results::add);
+            log.read(
+                    offset,
+                    endOffset,
+                    1 << 20,
+                    ReadPriority.CONSUMER,
+                    result -> results.add(result.getBatchesOrEmpty()));
             cluster.getSimulation().tryRunUntil(() -> !results.isEmpty(), 5_000);
             if (results.isEmpty() || !results.getFirst().hasRemaining()) {
                 return false;

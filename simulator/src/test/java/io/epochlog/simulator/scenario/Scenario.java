@@ -9,6 +9,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.nio.ByteBuffer;
@@ -158,7 +159,12 @@ abstract class Scenario {
         List<RecordBatch> batches = new ArrayList<>();
         for (long offset = log.getLogStartOffset(); offset < log.getLogEndOffset(); ) {
             List<ByteBuffer> results = new ArrayList<>();
-            log.read(offset, log.getLogEndOffset(), 1 << 20, results::add);
+            log.read(
+                    offset,
+                    log.getLogEndOffset(),
+                    1 << 20,
+                    ReadPriority.CONSUMER,
+                    result -> results.add(result.getBatchesOrEmpty()));
             waitUntil(() -> !results.isEmpty());
             assertThat(results.getFirst().remaining())
                     .as("bytes at offset=%d", offset)
