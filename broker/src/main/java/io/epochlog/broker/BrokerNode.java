@@ -33,6 +33,10 @@ public final class BrokerNode {
                 settings.profile(),
                 settings.controllerClient(),
                 new DiskStatus(store));
+        // The first listener, so that the store accepts an operation of a new version before any other listener starts
+        // one.
+        controller.addMetadataListener(
+                update -> store.raiseFeatureVersion(update.image().getFeatureVersion()));
         replicas = new ReplicaManager(runtime, settings.replication(), controller, store);
         GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
         kafkaApi = new KafkaApi(runtime, settings.kafkaApi(), controller, replicas, store, groups);

@@ -28,6 +28,15 @@ public interface LogStore {
     /** Persists the index no later than the next change to a log (R13). */
     void recordMetadataIndex(long metadataIndex);
 
+    /** Returns the {@link FeatureVersion} whose formats the store writes. It survives restarts. */
+    int getFeatureVersion();
+
+    /**
+     * Raises the feature version, if {@code featureVersion} is higher. Operations of that version are accepted at once. The
+     * version becomes durable before any of them, and earlier releases then refuse the directory.
+     */
+    void raiseFeatureVersion(int featureVersion);
+
     /** Returns a position that this disk will be at or past after any crash. */
     WalPosition getDurableWalPosition();
 

@@ -194,6 +194,8 @@ public final class StoreInspector {
                         "offset=" + install.snapshot().offset());
             case WalEntry.DeleteLog delete -> new WalRecord(type, delete.partitionId(), "");
             case WalEntry.MarkDamaged mark -> new WalRecord(type, mark.partitionId(), "");
+            case WalEntry.RaiseFeatureVersion raise ->
+                new WalRecord(type, null, "featureVersion=" + raise.featureVersion());
             case WalEntry.RecordMetadataIndex record ->
                 new WalRecord(type, null, "metadataIndex=" + record.metadataIndex());
             case WalEntry.BeginIncarnation begin -> new WalRecord(type, null, "incarnation=" + begin.incarnation());

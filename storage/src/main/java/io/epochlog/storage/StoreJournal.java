@@ -74,7 +74,7 @@ final class StoreJournal {
     void applyEntry(WalEntry entry) {
         writeMetadataIndex();
         state.applyEntry(entry);
-        wal.appendEntry(entry);
+        wal.appendEntry(entry, state.getFeatureVersion());
     }
 
     void appendBatches(LogState log, ByteBuffer batches, long appendTimeMs) {
@@ -111,7 +111,7 @@ final class StoreJournal {
         if (metadataIndex > state.getMetadataIndex()) {
             WalEntry entry = new WalEntry.RecordMetadataIndex(metadataIndex);
             state.applyEntry(entry);
-            wal.appendEntry(entry);
+            wal.appendEntry(entry, state.getFeatureVersion());
         }
     }
 

@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class StoreState {
     private final Set<PartitionId> damagedPartitions = new TreeSet<>();
     private List<LogState> dirtyLogs = new ArrayList<>();
     private long metadataIndex;
+    private int featureVersion = FeatureVersion.V1;
     private long residentProducerCount;
     private boolean allPartitionsDamaged;
 
@@ -50,6 +52,10 @@ final class StoreState {
                 id -> new LogState(new LogImage(id, 0, 0, List.of(), StoredLog.createFrom(LogSnapshot.EMPTY))));
         markDirty(log);
         return log;
+    }
+
+    int getFeatureVersion() {
+        return featureVersion;
     }
 
     long getMetadataIndex() {
@@ -124,6 +130,7 @@ final class StoreState {
                 logs.remove(delete.partitionId());
                 damagedPartitions.remove(delete.partitionId());
             }
+            case WalEntry.RaiseFeatureVersion raise -> featureVersion = raise.featureVersion();
             case WalEntry.RecordMetadataIndex record -> metadataIndex = record.metadataIndex();
             case WalEntry.MarkDamaged mark -> damagedPartitions.add(mark.partitionId());
             case WalEntry.BeginIncarnation begin -> {

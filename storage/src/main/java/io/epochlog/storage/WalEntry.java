@@ -39,4 +39,8 @@ public sealed interface WalEntry {
     @WireTag(8)
     record BeginIncarnation(long incarnation, boolean allPartitionsReported, List<PartitionId> reportedPartitions)
             implements WalEntry {}
+
+    /** Precedes every entry and file of {@code featureVersion}. Release 0.1.0 refuses to replay it. */
+    @WireTag(60)
+    record RaiseFeatureVersion(int featureVersion) implements WalEntry {}
 }

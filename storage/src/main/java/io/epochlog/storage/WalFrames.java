@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import java.nio.ByteBuffer;
@@ -20,7 +21,10 @@ final class WalFrames {
     private static final int MAGIC = 0x454C5746;
     private static final int CHECKSUM_POSITION = HEADER_BYTES - Integer.BYTES;
     private static final byte APPEND_KIND = 1;
-    private static final byte ENCODED_KIND = 2;
+
+    /** The kind of a {@link WalEntry} is this plus the feature version of its encoding. */
+    private static final int ENCODED_KIND_BASE = 1;
+
     private static final Codec<WalEntry> ENTRY_CODEC = Codec.deriveFrom(WalEntry.class);
 
     private WalFrames() {}
@@ -93,12 +97,12 @@ final class WalFrames {
                 .flip();
     }
 
-    static ByteBuffer encodeEntry(WalEntry entry) {
-        ByteBuffer body = ENTRY_CODEC.encode(entry);
+    static ByteBuffer encodeEntry(WalEntry entry, int featureVersion) {
+        ByteBuffer body = ENTRY_CODEC.encode(entry, featureVersion);
         int sizeBytes = ENTRY_PREFIX_BYTES + body.remaining();
         return ByteBuffer.allocate(sizeBytes)
                 .putInt(sizeBytes)
-                .put(ENCODED_KIND)
+                .put((byte) (ENCODED_KIND_BASE + featureVersion))
                 .put(body)
                 .flip();
     }
@@ -115,7 +119,7 @@ final class WalFrames {
             if (sizeBytes < minSizeBytes
                     || sizeBytes > endAddress - address
                     || kind < APPEND_KIND
-                    || kind > ENCODED_KIND) {
+                    || kind > ENCODED_KIND_BASE + FeatureVersion.LATEST) {
                 throw new MalformedDataException(
                         "entry at address=" + address + " has kind=" + kind + " and sizeBytes=" + sizeBytes);
             }
@@ -130,7 +134,8 @@ final class WalFrames {
                         address + sizeBytes);
             } else {
                 handler.handleEntry(ENTRY_CODEC.decode(
-                        view.copyBytes(address + ENTRY_PREFIX_BYTES, sizeBytes - ENTRY_PREFIX_BYTES)));
+                        view.copyBytes(address + ENTRY_PREFIX_BYTES, sizeBytes - ENTRY_PREFIX_BYTES),
+                        kind - ENCODED_KIND_BASE));
             }
             address += sizeBytes;
         }

@@ -114,6 +114,19 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public int getFeatureVersion() {
+        return state.getFeatureVersion();
+    }
+
+    @Override
+    public void raiseFeatureVersion(int featureVersion) {
+        if (featureVersion > state.getFeatureVersion()) {
+            journal.applyEntry(new WalEntry.RaiseFeatureVersion(featureVersion));
+            journal.getCheckpointer().requestCleanup();
+        }
+    }
+
+    @Override
     public WalPosition getDurableWalPosition() {
         return wal.getDurableCursor().toPosition();
     }

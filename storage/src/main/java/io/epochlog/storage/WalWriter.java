@@ -90,12 +90,12 @@ final class WalWriter {
         return appendBytes(batches);
     }
 
-    void appendEntry(WalEntry entry) {
+    void appendEntry(WalEntry entry, int featureVersion) {
         if (entry instanceof WalEntry.BeginIncarnation begin) {
             incarnation = begin.incarnation();
         }
         commitTask.requestRun();
-        appendBytes(WalFrames.encodeEntry(entry));
+        appendBytes(WalFrames.encodeEntry(entry, featureVersion));
     }
 
     /** Runs {@code callback} once all entries so far are durable; never inside the call. */

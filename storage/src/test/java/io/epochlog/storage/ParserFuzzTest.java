@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.testkit.SimulatedDisk;
@@ -69,10 +70,11 @@ class ParserFuzzTest {
         ByteBuffer batch = TestBatches.createBatch(0, 1, TestBatches.Sequence.NONE, 10, Compression.NONE, 0);
         ByteBuffer header = ByteBuffer.allocate(WalFrames.APPEND_HEADER_BYTES);
         ByteBuffer payload = ByteBuffer.allocate(1_000)
-                .put(WalFrames.encodeEntry(new WalEntry.StartEpoch(StoreFixture.PARTITION, 1, 0)))
+                .put(WalFrames.encodeEntry(new WalEntry.StartEpoch(StoreFixture.PARTITION, 1, 0), FeatureVersion.V1))
                 .put(WalFrames.encodeAppendHeader(header, StoreFixture.PARTITION, 0, 0, batch.remaining()))
                 .put(batch)
-                .put(WalFrames.encodeEntry(new WalEntry.InstallSnapshot(StoreFixture.PARTITION, LogSnapshot.EMPTY)))
+                .put(WalFrames.encodeEntry(
+                        new WalEntry.InstallSnapshot(StoreFixture.PARTITION, LogSnapshot.EMPTY), FeatureVersion.V1))
                 .flip();
         CacheView view = new CacheView(0, Disk.BLOCK_SIZE).addBlock(ByteBuffer.allocate(Disk.BLOCK_SIZE));
         int rejectionCount = 0;
@@ -89,7 +91,9 @@ class ParserFuzzTest {
 
                     @Override
                     public void handleEntry(WalEntry entry) {
-                        assertThat(WalFrames.encodeEntry(entry).remaining()).isLessThanOrEqualTo(mutated.remaining());
+                        assertThat(WalFrames.encodeEntry(entry, FeatureVersion.V1)
+                                        .remaining())
+                                .isLessThanOrEqualTo(mutated.remaining());
                     }
                 });
             } catch (MalformedDataException e) {
