@@ -11,6 +11,7 @@
     <module>runtime</module>
     <module>testkit</module>
     <module>leak-check</module>
+    <module>wire-client</module>
     <module>metadata</module>
     <module>raft</module>
     <module>storage</module>

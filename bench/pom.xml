@@ -54,5 +54,10 @@
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-aarch_64</classifier>
     </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-wire-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -18,5 +18,10 @@
       <artifactId>epochlog-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-wire-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

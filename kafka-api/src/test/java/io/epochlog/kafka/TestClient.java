@@ -1,5 +1,7 @@
 package io.epochlog.kafka;
 
+import io.epochlog.wire.EncodedRequest;
+import io.epochlog.wire.ResponseDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.operator.OperatorProtocol;
@@ -34,11 +36,12 @@ import org.jspecify.annotations.Nullable;
 /** A connection that exchanges serialized frames with a broker, and checks their size and order. */
 public final class TestClient implements ClientConnection {
     private static final long TIMEOUT_MS = 40_000;
+    private static final String CLIENT_ID = "test";
 
     private final Simulation simulation;
     private final EventLoop loop;
     private final ClientSession session;
-    private final ArrayDeque<RequestHeaderData> expectedHeaders = new ArrayDeque<>();
+    private final ArrayDeque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
     private int nextCorrelationId;
     /** Runs after each response has arrived. */
@@ -57,20 +60,7 @@ public final class TestClient implements ClientConnection {
     }
 
     public static ByteBuffer encodeRequest(ApiMessage request, int version, int correlationId) {
-        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
-        return RequestUtils.serialize(
-                createHeader(apiKey.id, version, correlationId),
-                apiKey.requestHeaderVersion((short) version),
-                request,
-                (short) version);
-    }
-
-    static RequestHeaderData createHeader(short apiKey, int version, int correlationId) {
-        return new RequestHeaderData()
-                .setRequestApiKey(apiKey)
-                .setRequestApiVersion((short) version)
-                .setCorrelationId(correlationId)
-                .setClientId("test");
+        return EncodedRequest.encodeRequest(request, version, CLIENT_ID, correlationId).payload();
     }
 
     public void sendFrame(ByteBuffer frame) {
@@ -82,10 +72,11 @@ public final class TestClient implements ClientConnection {
     }
 
     public void sendRequest(ApiMessage request, int version) {
+        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, CLIENT_ID, nextCorrelationId++);
         if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
-            expectedHeaders.addLast(createHeader(request.apiKey(), version, nextCorrelationId));
+            decoders.addLast(encoded.decoder());
         }
-        sendFrame(encodeRequest(request, version, nextCorrelationId++));
+        sendFrame(encoded.payload());
     }
 
     /** Returns the next response from its correlation ID on. */
@@ -97,16 +88,7 @@ public final class TestClient implements ClientConnection {
 
     public <T extends ApiMessage> T receiveResponse(Class<T> type) {
         ByteBuffer frame = receiveFrame();
-        RequestHeaderData header = expectedHeaders.removeFirst();
-        ApiKeys apiKey = ApiKeys.forId(header.requestApiKey());
-        ByteBufferAccessor reader = new ByteBufferAccessor(frame);
-        assertThat(new ResponseHeaderData(reader, apiKey.responseHeaderVersion(header.requestApiVersion()))
-                        .correlationId())
-                .isEqualTo(header.correlationId());
-        ApiMessage response = apiKey.messageType.newResponse();
-        response.read(reader, header.requestApiVersion());
-        assertThat(frame.remaining()).isZero();
-        return type.cast(response);
+        return type.cast(decoders.removeFirst().decodeResponse(frame));
     }
 
     public <T extends ApiMessage> T callApi(ApiMessage request, Class<T> type) {
@@ -115,17 +97,8 @@ public final class TestClient implements ClientConnection {
     }
 
     public OperatorResponse callOperator(OperatorRequest request) {
-        ByteBuffer header = MessageUtil.toByteBufferAccessor(
-                        createHeader(OperatorProtocol.API_KEY, 0, 77), OperatorProtocol.REQUEST_HEADER_VERSION)
-                .buffer();
-        ByteBuffer body = OperatorProtocol.REQUEST_CODEC.encode(request);
-        sendFrame(ByteBuffer.allocate(header.remaining() + body.remaining())
-                .put(header)
-                .put(body)
-                .flip());
-        ByteBuffer frame = receiveFrame();
-        assertThat(frame.getInt()).isEqualTo(77);
-        return OperatorProtocol.RESPONSE_CODEC.decode(frame);
+        sendFrame(OperatorProtocol.encodeRequest(request, CLIENT_ID, 77));
+        return OperatorProtocol.decodeResponse(receiveFrame(), 77);
     }
 
     public PartitionProduceResponse receiveProduceResult() {

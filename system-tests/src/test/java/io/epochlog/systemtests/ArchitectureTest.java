@@ -29,6 +29,7 @@ class ArchitectureTest {
             "replication",
             "controller",
             "groups",
+            "wire",
             "kafka",
             "broker",
             "server",

@@ -1,5 +1,7 @@
 package io.epochlog.systemtests;
 
+import io.epochlog.wire.BlockingConnection;
+import io.epochlog.wire.EncodedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.CertificateAuthority;
@@ -268,12 +270,7 @@ class SecurePortsTest {
     }
 
     private static byte[] encodeFrame(AbstractRequest request) {
-        ByteBuffer frame =
-                request.serializeWithHeader(new RequestHeader(request.apiKey(), request.version(), "test", 1));
-        return ByteBuffer.allocate(Integer.BYTES + frame.remaining())
-                .putInt(frame.remaining())
-                .put(frame)
-                .array();
+        return BlockingConnection.encodeFrame(EncodedRequest.encodeRequest(request.data(), request.version(), "test", 1).payload());
     }
 
     /** Skips a TLS alert. */

@@ -1,5 +1,7 @@
 package io.epochlog.bench.cluster;
 
+import io.epochlog.wire.BlockingConnection;
+import java.time.Duration;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -32,7 +34,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 final class LeaderProbe {
     private static final short VERSION = 7;
     private static final int POLL_INTERVAL_MS = 10;
-    private static final int REQUEST_TIMEOUT_MS = 1_000;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final int TIMEOUT_MS = 30_000;
 
     /** A larger sample would itself load the brokers. */
@@ -91,8 +93,7 @@ final class LeaderProbe {
         ListOffsetsRequest request = ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
                 .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(lookups))
                 .build(VERSION);
-        try {
-            sendRequest(candidate, request)
+        try (BlockingConnection connection = new BlockingConnection(candidate.host(), candidate.port(), "bench-probe", REQUEST_TIMEOUT)) { connection.sendRequest(request, ListOffsetsResponse.class)
                     .topics()
                     .forEach(topic -> topic.partitions().stream()
                             .filter(result -> result.errorCode() == 0)
@@ -103,21 +104,4 @@ final class LeaderProbe {
         }
     }
 
-    private static ListOffsetsResponse sendRequest(Node node, ListOffsetsRequest request) throws IOException {
-        RequestHeader header = new RequestHeader(ApiKeys.LIST_OFFSETS, VERSION, "bench-probe", 0);
-        ByteBuffer bytes = request.serializeWithHeader(header);
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(node.host(), node.port()), REQUEST_TIMEOUT_MS);
-            socket.setSoTimeout(REQUEST_TIMEOUT_MS);
-            socket.getOutputStream()
-                    .write(ByteBuffer.allocate(Integer.BYTES + bytes.remaining())
-                            .putInt(bytes.remaining())
-                            .put(bytes)
-                            .array());
-            DataInputStream input = new DataInputStream(socket.getInputStream());
-            byte[] response = new byte[input.readInt()];
-            input.readFully(response);
-            return (ListOffsetsResponse) AbstractResponse.parseResponse(ByteBuffer.wrap(response), header);
-        }
-    }
 }

@@ -68,11 +68,11 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
                         Selectable.USE_DEFAULT_BUFFER_SIZE);
             }
             pollUntil(address, deadlineNanos, () -> selector.isChannelReady(address));
-            selector.send(new NetworkSend(address, ByteBufferSend.sizePrefixed(encodeRequest(request))));
+            selector.send(new NetworkSend(address, ByteBufferSend.sizePrefixed(OperatorProtocol.encodeRequest(request, "epochlog-cli", ++correlationId))));
             do {
                 pollOnce(address, deadlineNanos);
             } while (selector.completedReceives().isEmpty());
-            return decodeResponse(selector.completedReceives().iterator().next());
+            return OperatorProtocol.decodeResponse(selector.completedReceives().iterator().next().payload(), correlationId);
         } catch (IOException | MalformedDataException e) {
             selector.close(address);
             throw new CommandException("no answer from the broker at " + address + ": " + e.getMessage(), e);
@@ -115,26 +115,4 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
         }
     }
 
-    private ByteBuffer encodeRequest(OperatorRequest request) {
-        RequestHeaderData header = new RequestHeaderData()
-                .setRequestApiKey(OperatorProtocol.API_KEY)
-                .setRequestApiVersion(OperatorProtocol.VERSION)
-                .setCorrelationId(++correlationId)
-                .setClientId("epochlog-cli");
-        ByteBuffer headerBytes = MessageUtil.toByteBufferAccessor(header, OperatorProtocol.REQUEST_HEADER_VERSION)
-                .buffer();
-        ByteBuffer body = OperatorProtocol.REQUEST_CODEC.encode(request);
-        return ByteBuffer.allocate(headerBytes.remaining() + body.remaining())
-                .put(headerBytes)
-                .put(body)
-                .flip();
-    }
-
-    private OperatorResponse decodeResponse(NetworkReceive receive) {
-        ByteBuffer payload = receive.payload();
-        if (payload.remaining() < Integer.BYTES || payload.getInt() != correlationId) {
-            throw new MalformedDataException("the response does not have correlationId=" + correlationId);
-        }
-        return OperatorProtocol.RESPONSE_CODEC.decode(payload);
-    }
 }

@@ -1,5 +1,9 @@
 package io.epochlog.kafka.operator;
 
+import io.epochlog.runtime.codec.MalformedDataException;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.MessageUtil;
 import io.epochlog.runtime.codec.Codec;
 
 /**
@@ -14,4 +18,27 @@ public final class OperatorProtocol {
     public static final Codec<OperatorResponse> RESPONSE_CODEC = Codec.deriveFrom(OperatorResponse.class);
 
     private OperatorProtocol() {}
+
+    /** Returns the header and the body, without the size prefix. */
+    public static ByteBuffer encodeRequest(OperatorRequest request, String clientId, int correlationId) {
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(API_KEY)
+                .setRequestApiVersion(VERSION)
+                .setCorrelationId(correlationId)
+                .setClientId(clientId);
+        ByteBuffer headerBytes = MessageUtil.toByteBufferAccessor(header, REQUEST_HEADER_VERSION).buffer();
+        ByteBuffer body = REQUEST_CODEC.encode(request);
+        return ByteBuffer.allocate(headerBytes.remaining() + body.remaining())
+                .put(headerBytes)
+                .put(body)
+                .flip();
+    }
+
+    /** {@code payload} starts after the size prefix. */
+    public static OperatorResponse decodeResponse(ByteBuffer payload, int correlationId) {
+        if (payload.remaining() < Integer.BYTES || payload.getInt() != correlationId) {
+            throw new MalformedDataException("the response does not have correlationId=" + correlationId);
+        }
+        return RESPONSE_CODEC.decode(payload);
+    }
 }

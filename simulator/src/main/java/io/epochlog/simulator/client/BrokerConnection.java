@@ -1,5 +1,7 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.wire.EncodedRequest;
+import io.epochlog.wire.ResponseDecoder;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
@@ -58,19 +60,12 @@ final class BrokerConnection implements ClientConnection {
     }
 
     void sendRequest(ApiMessage request, short version, ResponseHandler<ApiMessage> handler) {
-        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
-        Call call = new Call(
-                apiKey, version, nextCorrelationId++, handler, simulation.scheduleMs(REQUEST_TIMEOUT_MS, this::abort));
-        RequestHeaderData header = new RequestHeaderData()
-                .setRequestApiKey(apiKey.id)
-                .setRequestApiVersion(version)
-                .setCorrelationId(call.correlationId())
-                .setClientId("simulator");
-        ByteBuffer frame = RequestUtils.serialize(header, apiKey.requestHeaderVersion(version), request, version);
+        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, "simulator", nextCorrelationId++);
+        Call call = new Call(encoded.decoder(), handler, simulation.scheduleMs(REQUEST_TIMEOUT_MS, this::abort));
         callsAtClient.add(call);
         deliverToBroker(() -> {
             callsAtBroker.add(call);
-            session.decodeRequest(frame).run();
+            session.decodeRequest(encoded.payload()).run();
         });
     }
 
@@ -99,13 +94,7 @@ final class BrokerConnection implements ClientConnection {
         Call call = callsAtBroker.removeFirst();
         ByteBuffer bytes = ByteBuffer.allocate(frame.getSizeBytes());
         frame.writeTo(bytes);
-        bytes.position(Integer.BYTES);
-        int correlationId = ResponseHeader.parse(bytes, call.apiKey().responseHeaderVersion(call.version()))
-                .correlationId();
-        Invariants.checkState(
-                correlationId == call.correlationId(), "correlationId=%d answers %s", correlationId, call);
-        ApiMessage response = call.apiKey().messageType.newResponse();
-        response.read(new ByteBufferAccessor(bytes), call.version());
+        ApiMessage response = call.decoder().decodeResponse(bytes.position(Integer.BYTES));
         // Right after this step, so that the checkers have seen what the step committed.
         simulation.scheduleNanos(0, () -> call.handler().inspectResponse(broker, response));
         deliverToClient(() -> completeCall(response));
@@ -152,5 +141,5 @@ final class BrokerConnection implements ClientConnection {
     }
 
     private record Call(
-            ApiKeys apiKey, short version, int correlationId, ResponseHandler<ApiMessage> handler, Timer timeout) {}
+            ResponseDecoder decoder, ResponseHandler<ApiMessage> handler, Timer timeout) {}
 }

@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.wire.EncodedRequest;
+import io.epochlog.wire.ResponseDecoder;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
@@ -51,8 +53,9 @@ final class KafkaTestClient implements ClientConnection {
     private final Simulation simulation;
     private final EventLoop loop;
     private final ClientSession session;
-    private final Deque<RequestHeaderData> openRequests = new ArrayDeque<>();
+    private final Deque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final Deque<ByteBuffer> responses = new ArrayDeque<>();
+    private int nextCorrelationId;
     private boolean closed;
 
     KafkaTestClient(Simulation simulation, EventLoop loop, Function<ClientConnection, ClientSession> acceptor) {
@@ -247,14 +250,9 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     private void sendRequest(ApiMessage request, int version) {
-        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
-        RequestHeaderData header = new RequestHeaderData()
-                .setRequestApiKey(apiKey.id)
-                .setRequestApiVersion((short) version)
-                .setClientId("scenario");
-        openRequests.add(header);
-        loop.execute(session.decodeRequest(RequestUtils.serialize(
-                header, apiKey.requestHeaderVersion((short) version), request, (short) version)));
+        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, "scenario", nextCorrelationId++);
+        decoders.add(encoded.decoder());
+        loop.execute(session.decodeRequest(encoded.payload()));
     }
 
     private <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {
@@ -262,12 +260,7 @@ final class KafkaTestClient implements ClientConnection {
         if (!hasResponse()) {
             return DISCONNECTED;
         }
-        RequestHeaderData header = openRequests.removeFirst();
-        ApiKeys apiKey = ApiKeys.forId(header.requestApiKey());
-        ByteBuffer bytes = responses.removeFirst();
-        ResponseHeader.parse(bytes, apiKey.responseHeaderVersion(header.requestApiVersion()));
-        ApiMessage response = apiKey.messageType.newResponse();
-        response.read(new ByteBufferAccessor(bytes), header.requestApiVersion());
+        ApiMessage response = decoders.removeFirst().decodeResponse(responses.removeFirst());
         return formatter.apply(type.cast(response));
     }
 

@@ -25,13 +25,13 @@ final class ReplicaProbe implements AutoCloseable {
 
     ReplicaProbe(NodeSpec broker, String topic) throws IOException {
         client = new WireClient(broker.host(), Objects.requireNonNull(broker.kafkaPort()));
-        var response = (OperatorResponse.TopicState) sendRequest(new OperatorRequest.DescribeTopic(topic));
+        var response = (OperatorResponse.TopicState) client.callOperator(new OperatorRequest.DescribeTopic(topic));
         partitionId = new PartitionId(response.topic().id(), 0);
     }
 
     ReplicaState fetchState() {
         var response =
-                (OperatorResponse.Replicas) sendRequest(new OperatorRequest.DescribeReplicas(List.of(partitionId)));
+                (OperatorResponse.Replicas) client.callOperator(new OperatorRequest.DescribeReplicas(List.of(partitionId)));
         return response.replicas().getFirst();
     }
 
@@ -40,21 +40,4 @@ final class ReplicaProbe implements AutoCloseable {
         client.close();
     }
 
-    private OperatorResponse sendRequest(OperatorRequest request) {
-        RequestHeaderData header = new RequestHeaderData()
-                .setRequestApiKey(OperatorProtocol.API_KEY)
-                .setRequestApiVersion(OperatorProtocol.VERSION);
-        ByteBuffer headerBytes = MessageUtil.toByteBufferAccessor(header, OperatorProtocol.REQUEST_HEADER_VERSION)
-                .buffer();
-        ByteBuffer body = OperatorProtocol.REQUEST_CODEC.encode(request);
-        try {
-            client.writeFrame(ByteBuffer.allocate(headerBytes.remaining() + body.remaining())
-                    .put(headerBytes)
-                    .put(body)
-                    .flip());
-            return OperatorProtocol.RESPONSE_CODEC.decode(client.readFrame().position(Integer.BYTES));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
 }

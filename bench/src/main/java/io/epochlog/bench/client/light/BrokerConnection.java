@@ -1,5 +1,7 @@
 package io.epochlog.bench.client.light;
 
+import io.epochlog.wire.EncodedRequest;
+import io.epochlog.wire.ResponseDecoder;
 import io.epochlog.bench.BenchException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -47,7 +49,7 @@ final class BrokerConnection {
         void handleBody(ByteBuffer body, short version);
     }
 
-    private record InFlightRequest(RequestHeader header, long deadlineUs, BodyHandler handler, Runnable onDisconnect) {}
+    private record InFlightRequest(ResponseDecoder decoder, long deadlineUs, BodyHandler handler, Runnable onDisconnect) {}
 
     private final ClientNetwork network;
     private final ArrayDeque<InFlightRequest> inFlight = new ArrayDeque<>(2);
@@ -93,7 +95,7 @@ final class BrokerConnection {
     String describeState() {
         String state = isReady ? "ready" : channel == null ? "disconnected" : "connecting";
         return node.id() + " (" + state + ", in flight: "
-                + inFlight.stream().map(request -> request.header().apiKey()).toList() + ")";
+                + inFlight.stream().map(request -> request.decoder().header().apiKey()).toList() + ")";
     }
 
     long getReconnectTimeUs() {
@@ -125,11 +127,11 @@ final class BrokerConnection {
             throw new UnsupportedVersionException(
                     "broker " + node + " supports no usable version of " + request.apiKey());
         }
-        RequestHeader header = new RequestHeader(request.apiKey(), version, network.getClientId(), nextCorrelationId++);
-        ByteBuffer encoded = request.build(version).serializeWithHeader(header);
+        EncodedRequest encodedRequest = EncodedRequest.encodeRequest(request.build(version).data(), version, network.getClientId(), nextCorrelationId++);
+ByteBuffer encoded = encodedRequest.payload();
         long deadlineUs =
                 ClientNetwork.getTimeUs() + 1000L * network.getSettings().requestTimeoutMs();
-        inFlight.add(new InFlightRequest(header, deadlineUs, handler, onDisconnect));
+        inFlight.add(new InFlightRequest(encodedRequest.decoder(), deadlineUs, handler, onDisconnect));
         Channel open = Objects.requireNonNull(channel);
         ByteBuf frame = open.alloc()
                 .ioBuffer(Integer.BYTES + encoded.remaining())
@@ -151,7 +153,7 @@ final class BrokerConnection {
                 .option(ChannelOption.SO_SNDBUF, settings.sendBufferSize() < 0 ? null : settings.sendBufferSize())
                 .option(ChannelOption.SO_RCVBUF, settings.receiveBufferSize() < 0 ? null : settings.receiveBufferSize())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, settings.connectTimeoutMs())
-                .handler(new ResponseDecoder())
+                .handler(new FrameDecoder())
                 .connect(node.host(), node.port());
         if (!(attempt.channel() instanceof EpollSocketChannel opened)) {
             throw new BenchException("cannot open a socket (see ulimit -n)", attempt.cause());
@@ -197,14 +199,8 @@ final class BrokerConnection {
 
     private void handleFrame(ByteBuffer frame) {
         InFlightRequest request = inFlight.remove();
-        ResponseHeader header = ResponseHeader.parse(
-                frame,
-                request.header().apiKey().responseHeaderVersion(request.header().apiVersion()));
-        if (header.correlationId() != request.header().correlationId()) {
-            throw new IllegalStateException(
-                    "broker " + node + " sent correlationId=" + header.correlationId() + " for " + request.header());
-        }
-        request.handler().handleBody(frame, request.header().apiVersion());
+        request.decoder().readHeader(frame);
+        request.handler().handleBody(frame, request.decoder().header().apiVersion());
     }
 
     private void handleClose() {
@@ -239,8 +235,8 @@ final class BrokerConnection {
         }
     }
 
-    private final class ResponseDecoder extends LengthFieldBasedFrameDecoder {
-        ResponseDecoder() {
+    private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+        FrameDecoder() {
             super(MAX_RESPONSE_SIZE, 0, Integer.BYTES, 0, Integer.BYTES);
         }
 

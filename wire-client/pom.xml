@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.epochlog</groupId>
+    <artifactId>epochlog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>epochlog-wire-client</artifactId>
+  <description>The client side of Kafka's wire format, for the benchmark, the simulator and tests.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+  </dependencies>
+</project>
