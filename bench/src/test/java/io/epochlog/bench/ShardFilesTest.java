@@ -60,7 +60,7 @@ class ShardFilesTest {
     private Path writeShard(String runId, int shardIndex) {
         Verifier verifier = new Verifier(workload, new RecordCodec(workload.traffic(), runId), true);
         verifier.createProducerCheck(shardIndex)
-                .checkAcknowledgement(TestWorkloads.createRecord(shardIndex, 0), shardIndex);
+                .checkAcknowledgement(TestWorkloads.createRecord(shardIndex, 0), shardIndex, 0);
         Measurements measurements = TestMeasurements.measure(workload, timeMs -> timeMs + 10L * (shardIndex + 1));
         Path file = directory.resolve(runId + shardIndex);
         ShardFiles.writeResult(

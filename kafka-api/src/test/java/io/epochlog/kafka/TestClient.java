@@ -1,7 +1,5 @@
 package io.epochlog.kafka;
 
-import io.epochlog.wire.EncodedRequest;
-import io.epochlog.wire.ResponseDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.operator.OperatorProtocol;
@@ -13,6 +11,8 @@ import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
+import io.epochlog.wire.EncodedRequest;
+import io.epochlog.wire.ResponseDecoder;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -23,14 +23,9 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that exchanges serialized frames with a broker, and checks their size and order. */
@@ -60,7 +55,8 @@ public final class TestClient implements ClientConnection {
     }
 
     public static ByteBuffer encodeRequest(ApiMessage request, int version, int correlationId) {
-        return EncodedRequest.encodeRequest(request, version, CLIENT_ID, correlationId).payload();
+        return EncodedRequest.encodeRequest(request, version, CLIENT_ID, correlationId)
+                .payload();
     }
 
     public void sendFrame(ByteBuffer frame) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.Polling;
-import io.epochlog.systemtests.fixture.BackgroundLoad;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
+import io.epochlog.systemtests.history.RecordedLoad;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An operator changes the cluster while a producer and a consumer run, and every record is verified. */
 class OperationsTest {
@@ -29,18 +32,18 @@ class OperationsTest {
     final ClusterFixture fixture = new ClusterFixture();
 
     private LocalCluster cluster;
-    private BackgroundLoad load;
+    private RecordedLoad load;
     private Admin admin;
 
     @BeforeEach
-    void startLoad() throws Exception {
+    void startLoad(@TempDir Path directory) throws Exception {
         cluster = fixture.getCluster();
         admin = cluster.createAdmin();
-        load = new BackgroundLoad(fixture.getClients(), fixture.getClients().createTopic(TOPIC, 12));
+        load = new RecordedLoad(fixture.getClients(), TOPIC, 12, directory.resolve("history.log"));
     }
 
     @AfterEach
-    void stopLoad() {
+    void stopLoad() throws IOException {
         load.close();
         admin.close();
     }

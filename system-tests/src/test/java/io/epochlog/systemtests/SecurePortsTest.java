@@ -1,7 +1,5 @@
 package io.epochlog.systemtests;
 
-import io.epochlog.wire.BlockingConnection;
-import io.epochlog.wire.EncodedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.CertificateAuthority;
@@ -15,6 +13,8 @@ import io.epochlog.runtime.network.PeerService;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
+import io.epochlog.wire.BlockingConnection;
+import io.epochlog.wire.EncodedRequest;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,7 +40,6 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -270,7 +269,8 @@ class SecurePortsTest {
     }
 
     private static byte[] encodeFrame(AbstractRequest request) {
-        return BlockingConnection.encodeFrame(EncodedRequest.encodeRequest(request.data(), request.version(), "test", 1).payload());
+        return BlockingConnection.encodeFrame(EncodedRequest.encodeRequest(request.data(), request.version(), "test", 1)
+                .payload());
     }
 
     /** Skips a TLS alert. */

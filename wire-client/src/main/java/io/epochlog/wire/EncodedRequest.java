@@ -14,7 +14,8 @@ import org.apache.kafka.common.requests.RequestUtils;
  */
 public record EncodedRequest(ByteBuffer payload, ResponseDecoder decoder) {
     public static EncodedRequest encodeRequest(ApiMessage request, int version, String clientId, int correlationId) {
-        RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, correlationId);
+        RequestHeader header =
+                new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, correlationId);
         return new EncodedRequest(
                 RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion()),
                 new ResponseDecoder(header));

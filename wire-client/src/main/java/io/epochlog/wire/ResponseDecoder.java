@@ -23,7 +23,8 @@ public record ResponseDecoder(RequestHeader header) {
         ApiMessage response = header.apiKey().messageType.newResponse();
         response.read(new ByteBufferAccessor(payload), header.apiVersion());
         if (payload.hasRemaining()) {
-            throw new IllegalStateException("the response to " + header + " has " + payload.remaining() + " trailing bytes");
+            throw new IllegalStateException(
+                    "the response to " + header + " has " + payload.remaining() + " trailing bytes");
         }
         return response;
     }

@@ -9,7 +9,8 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.junit.jupiter.api.Test;
 
 class ResponseDecoderTest {
-    private final ResponseDecoder decoder = EncodedRequest.encodeRequest(new HeartbeatRequestData(), 0, "test", 7).decoder();
+    private final ResponseDecoder decoder = EncodedRequest.encodeRequest(new HeartbeatRequestData(), 0, "test", 7)
+            .decoder();
 
     @Test
     void decodesResponseToItsRequest() {

@@ -46,8 +46,9 @@ public final class ProducerTask {
     }
 
     public void handleAcknowledgement(RecordIdentity identity, long offset) {
-        context.statistics().recordAcknowledgement(identity, context.clock().getTimeUs());
-        check.checkAcknowledgement(identity, offset);
+        long timeUs = context.clock().getTimeUs();
+        context.statistics().recordAcknowledgement(identity, timeUs);
+        check.checkAcknowledgement(identity, offset, timeUs);
     }
 
     public void handleFailure(Throwable cause) {

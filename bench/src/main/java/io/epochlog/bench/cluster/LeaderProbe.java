@@ -1,12 +1,8 @@
 package io.epochlog.bench.cluster;
 
 import io.epochlog.wire.BlockingConnection;
-import java.time.Duration;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,11 +16,8 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * Measures when the partitions of a failed broker are served again, apart from any client's timeouts and backoff. It asks
@@ -93,7 +86,10 @@ final class LeaderProbe {
         ListOffsetsRequest request = ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
                 .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(lookups))
                 .build(VERSION);
-        try (BlockingConnection connection = new BlockingConnection(candidate.host(), candidate.port(), "bench-probe", REQUEST_TIMEOUT)) { connection.sendRequest(request, ListOffsetsResponse.class)
+        try (BlockingConnection connection =
+                new BlockingConnection(candidate.host(), candidate.port(), "bench-probe", REQUEST_TIMEOUT)) {
+            connection
+                    .sendRequest(request, ListOffsetsResponse.class)
                     .topics()
                     .forEach(topic -> topic.partitions().stream()
                             .filter(result -> result.errorCode() == 0)
@@ -103,5 +99,4 @@ final class LeaderProbe {
             // The candidate has a fault of its own, so another one is elected.
         }
     }
-
 }

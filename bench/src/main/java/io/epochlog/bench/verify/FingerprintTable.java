@@ -2,6 +2,7 @@ package io.epochlog.bench.verify;
 
 import io.epochlog.bench.workload.RecordCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,15 @@ final class FingerprintTable {
             block[offset % BLOCK_SIZE] = fingerprint;
         }
         return block[offset % BLOCK_SIZE] == fingerprint;
+    }
+
+    void truncateTo(int endOffset) {
+        for (int blockIndex = endOffset / BLOCK_SIZE; blockIndex < blocks.size(); blockIndex++) {
+            int[] block = blocks.get(blockIndex);
+            if (block != null) {
+                Arrays.fill(block, Math.max(0, endOffset - blockIndex * BLOCK_SIZE), BLOCK_SIZE, 0);
+            }
+        }
     }
 
     int getBlockCount() {

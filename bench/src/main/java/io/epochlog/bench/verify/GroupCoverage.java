@@ -37,6 +37,10 @@ final class GroupCoverage {
         return ranges;
     }
 
+    void truncateTo(int endOffset) {
+        offsets.clear(endOffset, Integer.MAX_VALUE);
+    }
+
     int getEndOffset() {
         return offsets.length();
     }

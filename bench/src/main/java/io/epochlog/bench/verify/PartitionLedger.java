@@ -2,6 +2,7 @@ package io.epochlog.bench.verify;
 
 import io.epochlog.bench.workload.RecordIdentity;
 import io.epochlog.bench.workload.Workload;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first observer of an offset stores its fingerprint, and every later acknowledgement or delivery must match.
  * A shard sees only a sparse subset of the acknowledgements, so it sums them per block for {@link ShardMerger}.
+ * Offsets of type {@code int} exclude the declared {@link OffsetGaps}.
  */
 final class PartitionLedger {
     /** Blocks exported in full after a group resumes, for comparison with what the previous owner received. */
@@ -27,6 +29,9 @@ final class PartitionLedger {
     private final @Nullable BlockChecksums acknowledgedChecksums;
     private final GroupCoverage[] coverages;
     private final long[] committedOffsets;
+    private final List<GroupProgress> progressByGroup = new ArrayList<>();
+    private volatile OffsetGaps gaps = OffsetGaps.NONE;
+    private long lastAcknowledgementSecond = Long.MIN_VALUE;
     /** By producer index within the topic: one more than the last sequence below {@code deliveredEndOffset}. */
     private int @Nullable [] nextSequences;
 
@@ -42,6 +47,32 @@ final class PartitionLedger {
         coverages = new GroupCoverage[workload.getTotalGroupCount()];
         Arrays.setAll(coverages, _ -> new GroupCoverage());
         committedOffsets = new long[coverages.length];
+        // A shard sees only its own members, and the replay group may read its backlog in any order of partitions.
+        Double maxStallMs = workload.limits().maxStallMs();
+        if (!isSharded && maxStallMs != null) {
+            for (int groupIndex = 0; groupIndex < workload.topology().groupCount(); groupIndex++) {
+                progressByGroup.add(new GroupProgress(maxStallMs, workload.clients()));
+            }
+        }
+    }
+
+    OffsetGaps getGaps() {
+        return gaps;
+    }
+
+    /** Discards what was observed from {@code startOffset} on. */
+    synchronized void declareOffsetGap(long startOffset, long endOffset) {
+        gaps = gaps.addGap(startOffset, endOffset);
+        int keptCount = Math.toIntExact(gaps.computeIndex(startOffset));
+        fingerprints.truncateTo(keptCount);
+        Arrays.stream(coverages).forEach(coverage -> coverage.truncateTo(keptCount));
+        requiredEndOffset = keptCount;
+        acknowledgedCount = Math.min(acknowledgedCount, keptCount);
+        if (deliveredEndOffset > keptCount) {
+            deliveredEndOffset = keptCount;
+            // A producer may retry a removed record that was delivered but not acknowledged.
+            nextSequences = null;
+        }
     }
 
     /** A log without duplicates or foreign records holds such a record only if it is as long as the acknowledged count. */
@@ -59,7 +90,11 @@ final class PartitionLedger {
         }
     }
 
-    synchronized void recordAcknowledgement(int offset, RecordIdentity identity, int fingerprint) {
+    synchronized void recordAcknowledgement(int offset, RecordIdentity identity, int fingerprint, long second) {
+        if (second > lastAcknowledgementSecond) {
+            lastAcknowledgementSecond = second;
+            checkGroupProgress(second);
+        }
         acknowledgedCount++;
         requiredEndOffset = Math.max(requiredEndOffset, offset + 1);
         if (acknowledgedChecksums != null) {
@@ -139,6 +174,27 @@ final class PartitionLedger {
                 deliveredChecksums.encode(),
                 exactBlocks,
                 ranges);
+    }
+
+    private void checkGroupProgress(long second) {
+        for (int groupIndex = 0; groupIndex < progressByGroup.size(); groupIndex++) {
+            GroupProgress progress = progressByGroup.get(groupIndex);
+            int groupEndOffset = coverages[groupIndex].getEndOffset();
+            if (progress.detectDeliveryStall(groupEndOffset, requiredEndOffset)) {
+                violations.report(
+                        ViolationKind.DELIVERY_STALL,
+                        partitionIndex,
+                        "at second %d group %d has still received only %d of %d records"
+                                .formatted(second, groupIndex, groupEndOffset, requiredEndOffset));
+            }
+            if (progress.detectCommitStall(gaps.computeIndex(committedOffsets[groupIndex]), groupEndOffset)) {
+                violations.report(
+                        ViolationKind.COMMIT_STALL,
+                        partitionIndex,
+                        "at second %d group %d has received %d records, but its committed offset is still %d"
+                                .formatted(second, groupIndex, groupEndOffset, committedOffsets[groupIndex]));
+            }
+        }
     }
 
     private void checkSequence(int offset, RecordIdentity identity) {

@@ -51,6 +51,17 @@ public final class Verifier {
     }
 
     /**
+     * Accepts that a forced election removed the records from {@code startOffset} on, and that the next record has
+     * {@code endOffset}. Call while the partition is unavailable: before any client can observe that record.
+     */
+    public void declareOffsetGap(int partitionIndex, long startOffset, long endOffset) {
+        if (isSharded) {
+            throw new IllegalStateException("a sharded run cannot declare an offset gap");
+        }
+        ledgers[partitionIndex].declareOffsetGap(startOffset, endOffset);
+    }
+
+    /**
      * Checks that the log still holds everything observed before {@code endOffsetLookup} runs, and requires every group
      * to read to the log end, so that trailing duplicates are seen.
      */
@@ -60,14 +71,15 @@ public final class Verifier {
                 .toArray();
         long[] endOffsets = endOffsetLookup.get();
         for (int index = 0; index < ledgers.length; index++) {
-            if (endOffsets[index] < observedEndOffsets[index]) {
+            long endIndex = ledgers[index].getGaps().computeIndex(endOffsets[index]);
+            if (endIndex < observedEndOffsets[index]) {
                 violations.report(
                         ViolationKind.LOST,
                         index,
                         "the log end offset is " + endOffsets[index] + " but clients saw offset "
                                 + (observedEndOffsets[index] - 1));
-            } else if (checkOffsetRange(index, endOffsets[index])) {
-                ledgers[index].requireEndOffset((int) endOffsets[index]);
+            } else if (checkOffsetRange(index, endIndex)) {
+                ledgers[index].requireEndOffset((int) endIndex);
             }
         }
     }
@@ -118,11 +130,11 @@ public final class Verifier {
         /** By partition: the highest acknowledged sequence, or -1, and its offset. */
         private final int[] lastSequences;
 
-        private final int[] lastOffsets;
+        private final long[] lastOffsets;
 
         private ProducerCheck(int partitionCount) {
             lastSequences = new int[partitionCount];
-            lastOffsets = new int[partitionCount];
+            lastOffsets = new long[partitionCount];
             Arrays.fill(lastSequences, -1);
         }
 
@@ -135,18 +147,21 @@ public final class Verifier {
         }
 
         /** {@code offset} is -1 after DUPLICATE_SEQUENCE_NUMBER; the record must then be in the log at any offset. */
-        public void checkAcknowledgement(RecordIdentity identity, long offset) {
+        public void checkAcknowledgement(RecordIdentity identity, long offset, long timeUs) {
             PartitionLedger ledger = ledgers[identity.partitionIndex()];
+            OffsetGaps gaps = ledger.getGaps();
+            long index = gaps.computeIndex(offset);
             if (offset == NO_OFFSET) {
                 ledger.recordAcknowledgementWithoutOffset();
-            } else if (checkOffsetRange(identity.partitionIndex(), offset)) {
-                checkOrder(identity, (int) offset);
-                ledger.recordAcknowledgement((int) offset, identity, codec.computeFingerprint(identity));
+            } else if (!gaps.containsOffset(offset) && checkOffsetRange(identity.partitionIndex(), index)) {
+                checkOrder(identity, offset);
+                ledger.recordAcknowledgement(
+                        (int) index, identity, codec.computeFingerprint(identity), timeUs / 1_000_000);
             }
             acknowledgedCount.increment();
         }
 
-        private void checkOrder(RecordIdentity identity, int offset) {
+        private void checkOrder(RecordIdentity identity, long offset) {
             int partition = topology.getIndexInTopic(identity.partitionIndex());
             int lastSequence = lastSequences[partition];
             boolean isLater = identity.sequence() > lastSequence;
@@ -174,38 +189,50 @@ public final class Verifier {
         private final int groupIndex;
         private final int partitionIndex;
         private final long committedOffset;
+        private final OffsetGaps gapsAtAssignment;
         private long nextOffset = -1;
 
         private AssignmentCheck(int groupIndex, int partitionIndex) {
             this.groupIndex = groupIndex;
             this.partitionIndex = partitionIndex;
             committedOffset = ledgers[partitionIndex].getCommittedOffset(groupIndex);
+            gapsAtAssignment = ledgers[partitionIndex].getGaps();
         }
 
         /** Returns the record's identity if it is valid and the group receives it for the first time. */
         public @Nullable RecordIdentity checkDelivery(
                 long offset, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
-            if (!checkOffsetRange(partitionIndex, offset)) {
+            OffsetGaps gaps = ledgers[partitionIndex].getGaps();
+            long index = gaps.computeIndex(offset);
+            if (!checkOffsetRange(partitionIndex, index)) {
                 return null;
             }
-            checkPosition(offset);
+            checkPosition(offset, gaps);
             RecordIdentity identity = codec.decode(partitionIndex, key, value);
             if (identity == null) {
                 reportViolation(ViolationKind.CORRUPT, "received a changed or foreign record at offset " + offset);
                 return null;
             }
+            if (gaps.containsOffset(offset)) {
+                // Only a consumer that fetched the record before its removal may still deliver it.
+                if (gapsAtAssignment.containsOffset(offset)) {
+                    reportViolation(ViolationKind.INVALID_OFFSET, "received the removed offset " + offset);
+                }
+                return null;
+            }
             boolean isFirst = ledgers[partitionIndex].recordDelivery(
-                    groupIndex, (int) offset, identity, codec.computeFingerprint(identity));
+                    groupIndex, (int) index, identity, codec.computeFingerprint(identity));
             (isFirst ? deliveredCount : redeliveredCount).increment();
             return isFirst ? identity : null;
         }
 
-        private void checkPosition(long offset) {
+        private void checkPosition(long offset, OffsetGaps gaps) {
             if (nextOffset < 0 && offset < committedOffset) {
                 reportViolation(
                         ViolationKind.COMMIT_LOST,
                         "resumed at offset " + offset + " after committing " + committedOffset);
-            } else if (nextOffset >= 0 && offset != nextOffset) {
+            } else if (nextOffset >= 0
+                    && (offset < nextOffset || gaps.computeIndex(offset) != gaps.computeIndex(nextOffset))) {
                 reportViolation(
                         offset > nextOffset ? ViolationKind.GAP : ViolationKind.DUPLICATE,
                         "received offset " + offset + " after offset " + (nextOffset - 1));

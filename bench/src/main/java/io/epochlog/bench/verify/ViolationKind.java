@@ -18,6 +18,10 @@ public enum ViolationKind {
     LOST,
     /** A group resumed below an offset whose commit had been confirmed. */
     COMMIT_LOST,
-    /** The cluster reported an offset that is negative or impossibly large. */
+    /** A group received nothing new from a partition that kept acknowledging records. */
+    DELIVERY_STALL,
+    /** A group's confirmed commit stayed behind its deliveries while the partition kept acknowledging records. */
+    COMMIT_STALL,
+    /** The cluster reported an offset that is negative or impossibly large, as after an undeclared offset gap. */
     INVALID_OFFSET
 }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 final class TestObserver {
     final RecordCodec codec;
     final Verifier verifier;
+    long timeUs;
     private final Map<Integer, Verifier.ProducerCheck> producers = new HashMap<>();
 
     TestObserver(Workload workload, boolean isSharded) {
@@ -34,16 +35,20 @@ final class TestObserver {
         Verifier.ProducerCheck producer =
                 producers.computeIfAbsent(record.producerIndex(), verifier::createProducerCheck);
         producer.recordSend();
-        producer.checkAcknowledgement(record, offset);
+        producer.checkAcknowledgement(record, offset, timeUs);
     }
 
     /** Delivers {@code offsets} of {@code log} to a group within one new assignment. */
     void deliver(int groupIndex, List<RecordIdentity> log, IntStream offsets) {
         Verifier.AssignmentCheck check = verifier.createAssignmentCheck(groupIndex, 0);
-        offsets.forEach(offset -> check.checkDelivery(
+        offsets.forEach(offset -> deliverRecord(check, log.get(offset), offset));
+    }
+
+    void deliverRecord(Verifier.AssignmentCheck check, RecordIdentity record, long offset) {
+        check.checkDelivery(
                 offset,
-                ByteBuffer.wrap(RecordCodec.encodeKey(log.get(offset).keyIndex())),
-                ByteBuffer.wrap(codec.encodeValue(log.get(offset)))));
+                ByteBuffer.wrap(RecordCodec.encodeKey(record.keyIndex())),
+                ByteBuffer.wrap(codec.encodeValue(record)));
     }
 
     void deliverAll(int groupIndex, List<RecordIdentity> log) {

@@ -8,22 +8,18 @@ import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.Endpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ByteBufferSend;
 import org.apache.kafka.common.network.ChannelState;
-import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.NetworkSend;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -68,11 +64,15 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
                         Selectable.USE_DEFAULT_BUFFER_SIZE);
             }
             pollUntil(address, deadlineNanos, () -> selector.isChannelReady(address));
-            selector.send(new NetworkSend(address, ByteBufferSend.sizePrefixed(OperatorProtocol.encodeRequest(request, "epochlog-cli", ++correlationId))));
+            selector.send(new NetworkSend(
+                    address,
+                    ByteBufferSend.sizePrefixed(
+                            OperatorProtocol.encodeRequest(request, "epochlog-cli", ++correlationId))));
             do {
                 pollOnce(address, deadlineNanos);
             } while (selector.completedReceives().isEmpty());
-            return OperatorProtocol.decodeResponse(selector.completedReceives().iterator().next().payload(), correlationId);
+            return OperatorProtocol.decodeResponse(
+                    selector.completedReceives().iterator().next().payload(), correlationId);
         } catch (IOException | MalformedDataException e) {
             selector.close(address);
             throw new CommandException("no answer from the broker at " + address + ": " + e.getMessage(), e);
@@ -114,5 +114,4 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
                     });
         }
     }
-
 }

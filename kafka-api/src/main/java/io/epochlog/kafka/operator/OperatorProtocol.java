@@ -1,10 +1,10 @@
 package io.epochlog.kafka.operator;
 
+import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.MessageUtil;
-import io.epochlog.runtime.codec.Codec;
 
 /**
  * Operator requests that Kafka's protocol lacks. They use the Kafka port and its framing under one API key that is not
@@ -26,7 +26,8 @@ public final class OperatorProtocol {
                 .setRequestApiVersion(VERSION)
                 .setCorrelationId(correlationId)
                 .setClientId(clientId);
-        ByteBuffer headerBytes = MessageUtil.toByteBufferAccessor(header, REQUEST_HEADER_VERSION).buffer();
+        ByteBuffer headerBytes =
+                MessageUtil.toByteBufferAccessor(header, REQUEST_HEADER_VERSION).buffer();
         ByteBuffer body = REQUEST_CODEC.encode(request);
         return ByteBuffer.allocate(headerBytes.remaining() + body.remaining())
                 .put(headerBytes)

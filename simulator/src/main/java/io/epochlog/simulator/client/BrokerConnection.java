@@ -1,25 +1,19 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.wire.EncodedRequest;
-import io.epochlog.wire.ResponseDecoder;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
-import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.Timer;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.testkit.Simulation;
+import io.epochlog.wire.EncodedRequest;
+import io.epochlog.wire.ResponseDecoder;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
-import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.requests.RequestUtils;
-import org.apache.kafka.common.requests.ResponseHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +134,5 @@ final class BrokerConnection implements ClientConnection {
         });
     }
 
-    private record Call(
-            ResponseDecoder decoder, ResponseHandler<ApiMessage> handler, Timer timeout) {}
+    private record Call(ResponseDecoder decoder, ResponseHandler<ApiMessage> handler, Timer timeout) {}
 }

@@ -1,13 +1,13 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.wire.EncodedRequest;
-import io.epochlog.wire.ResponseDecoder;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
+import io.epochlog.wire.EncodedRequest;
+import io.epochlog.wire.ResponseDecoder;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -34,16 +34,11 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.RequestUtils;
-import org.apache.kafka.common.requests.ResponseHeader;
 
 /** One connection in Kafka's wire format, without retries. A result is a short text: a value or an error's name. */
 final class KafkaTestClient implements ClientConnection {

@@ -61,16 +61,13 @@ class ClientFailoverTest {
             }
             String acknowledgements = producer.waitForExit().assertSuccess().output();
             List<LogRecord> log = clients.readTopic(topic);
-            ClientHistory.checkLog(inputLines, log);
-            if (program.printsAcknowledgements()) {
-                assertThat(ClientHistory.parseRecords(acknowledgements).stream()
-                                .sorted()
-                                .toList())
-                        .isEqualTo(log);
-            }
             waitForCommits(topic, log, consumer);
             waitForDeliveries(log, consumer);
-            ClientHistory.checkDeliveries(ClientHistory.parseRecords(consumer.readOutput()), log);
+            ClientOutput.checkHistory(
+                    inputLines,
+                    program.printsAcknowledgements() ? ClientOutput.parseRecords(acknowledgements) : log,
+                    ClientOutput.parseRecords(consumer.readOutput()),
+                    log);
         }
     }
 

@@ -7,12 +7,10 @@ import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.TestProcess;
+import io.epochlog.systemtests.history.ProgramHistory;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,25 +64,15 @@ class LibrdkafkaFailoverTest {
 
         List<LogRecord> log = fixture.getClients().readTopic(topic);
         int sentCount = Integer.parseInt(result.getLines().getLast().substring("sent ".length()));
-        List<LogRecord> expectedLog = IntStream.range(0, sentCount)
-                .mapToObj(sequence ->
-                        new LogRecord(sequence % PARTITION_COUNT, sequence / PARTITION_COUNT, null, "" + sequence))
-                .sorted()
-                .toList();
         List<Event> acknowledgements = parseEvents(result, "acknowledged");
         List<Event> deliveries = parseEvents(result, "delivered");
-        assertThat(log).isEqualTo(expectedLog);
-        assertThat(deliveries.stream()
-                        .map(Event::record)
-                        .sorted(Comparator.comparingInt(LogRecord::partition))
-                        .toList())
-                .isEqualTo(expectedLog);
-        assertThat(acknowledgements).hasSize(sentCount);
-        assertThat(new HashSet<>(expectedLog))
-                .containsAll(acknowledgements.stream()
-                        .map(Event::record)
-                        .filter(record -> record.offset() >= 0)
-                        .toList());
+        ProgramHistory history = new ProgramHistory();
+        for (int sequence = 0; sequence < sentCount; sequence++) {
+            history.addSend("producer", new LogRecord(sequence % PARTITION_COUNT, -1, null, "" + sequence));
+        }
+        acknowledgements.forEach(event -> history.addAcknowledgement(event.record()));
+        deliveries.forEach(event -> history.addDelivery(event.record()));
+        history.assertNoViolation(log);
         assertThat(fixture.readMetric(1, "duplicate_batches_total") + fixture.readMetric(2, "duplicate_batches_total"))
                 .as("retried batches that the log already held")
                 .isPositive();

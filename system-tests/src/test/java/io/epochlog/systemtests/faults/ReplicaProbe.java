@@ -1,6 +1,5 @@
 package io.epochlog.systemtests.faults;
 
-import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
@@ -8,12 +7,8 @@ import io.epochlog.launcher.NodeSpec;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.systemtests.fixture.WireClient;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.MessageUtil;
 
 /**
  * Reads one broker's replica of a topic's partition 0 over an open connection. Unlike {@code partition describe}, it
@@ -30,8 +25,8 @@ final class ReplicaProbe implements AutoCloseable {
     }
 
     ReplicaState fetchState() {
-        var response =
-                (OperatorResponse.Replicas) client.callOperator(new OperatorRequest.DescribeReplicas(List.of(partitionId)));
+        var response = (OperatorResponse.Replicas)
+                client.callOperator(new OperatorRequest.DescribeReplicas(List.of(partitionId)));
         return response.replicas().getFirst();
     }
 
@@ -39,5 +34,4 @@ final class ReplicaProbe implements AutoCloseable {
     public void close() throws IOException {
         client.close();
     }
-
 }

@@ -39,7 +39,7 @@ import org.apache.kafka.common.TopicPartition;
  *   <li>P2: all groups receive the same record at each offset, and {@code cluster verify} finds identical replicas.
  *   <li>P3: no consumer skips or repeats an offset, and no confirmed commit is lost.
  *   <li>P4: each producer's sequence numbers increase strictly within a partition.
- *   <li>P5: {@link #assertFailover} limits the stall that clients observe.
+ *   <li>P5: {@link #assertFailover} limits the stall that clients observe, and both groups keep receiving and committing.
  * </ul>
  */
 public final class VerifiedLoad implements AutoCloseable {
@@ -131,6 +131,11 @@ public final class VerifiedLoad implements AutoCloseable {
 
     public String getTopic() {
         return context.names().getTopicName(0);
+    }
+
+    /** See {@link Verifier#declareOffsetGap}. Any other gap is a violation. */
+    public void declareOffsetGap(int partition, long startOffset, long endOffset) {
+        context.verifier().declareOffsetGap(partition, startOffset, endOffset);
     }
 
     CommitProbe getCommitProbe() {

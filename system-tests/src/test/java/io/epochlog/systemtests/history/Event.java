@@ -35,6 +35,8 @@ record Event(
         FINAL_READ,
         /** A send failed, or a consumer got an error that a retry does not resolve. */
         CLIENT_ERROR,
+        /** Declares that a forced election removed the records from the offset on. The recordId is the next record's offset. */
+        OFFSET_GAP,
         /** The last line of a complete history. */
         END
     }
@@ -58,6 +60,14 @@ record Event(
     String formatLine() {
         return timeMs + " " + type + " " + client + " " + partition + " " + offset + " " + leaderEpoch + " " + recordId
                 + " " + checksum;
+    }
+
+    Event withOffset(long newOffset) {
+        return new Event(timeMs, type, client, partition, newOffset, leaderEpoch, recordId, checksum);
+    }
+
+    boolean isFromGroup() {
+        return client.contains("/");
     }
 
     String getGroup() {

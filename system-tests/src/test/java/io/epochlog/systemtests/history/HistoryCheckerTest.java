@@ -69,6 +69,12 @@ class HistoryCheckerTest {
                 new Edit(Violation.UNDELIVERED_RECORD, "13 FETCH.*", ""),
                 new Edit(Violation.STALL, "3 ACKNOWLEDGE", "5003 ACKNOWLEDGE"),
                 new Edit(Violation.STALL, "5 FETCH", "5005 FETCH"),
+                new Edit(Violation.UNDELIVERED_RECORD, "6 ASSIGN", "6 ASSIGN idle/first 0 -1 -1 -1 -1\n$0"),
+                new Edit(Violation.UNEXPECTED_ACKNOWLEDGEMENT, "3 ACKNOWLEDGE.*", "$0\n$0"),
+                new Edit(Violation.UNEXPECTED_ACKNOWLEDGEMENT, "3 ACKNOWLEDGE producer 0", "3 ACKNOWLEDGE producer 1"),
+                new Edit(Violation.RECORD_IN_GAP, "18 END", "17 OFFSET_GAP operator 0 1 -1 1000 -1\n$0"),
+                new Edit(Violation.DELIVERY_STALL, "18 END", createBacklog(22, 1, false) + "$0"),
+                new Edit(Violation.COMMIT_STALL, "18 END", createBacklog(22, 1, true) + "$0"),
                 new Edit(Violation.CLIENT_ERROR, "18 END", "17 CLIENT_ERROR tail 0 -1 -1 -1 -1\n$0"),
                 new Edit(Violation.INCOMPLETE_HISTORY, "18 END.*", ""),
                 new Edit(Violation.INCOMPLETE_HISTORY, "3 ACKNOWLEDGE.*", ""));
@@ -83,6 +89,34 @@ class HistoryCheckerTest {
     void acceptsAcknowledgementWithoutOffset() {
         assertThat(findViolations(VALID_HISTORY.replace("ACKNOWLEDGE producer 0 1", "ACKNOWLEDGE producer 0 -1")))
                 .isEmpty();
+    }
+
+    @Test
+    void acceptsGroupPauseAtTheLimitAndDuringOutages() {
+        for (String backlog :
+                List.of(createBacklog(21, 1, false), createBacklog(21, 1, true), createBacklog(3, 600, false))) {
+            assertThat(findViolations(VALID_HISTORY.replace("18 END", backlog + "18 END")))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void acceptsOnlyTheDeclaredOffsetGap() {
+        String history = VALID_HISTORY.replace("17 FINAL_READ final 0 1 2 11 111", """
+                17 SEND producer 0 -1 -1 12 112
+                17 ACKNOWLEDGE producer 0 1000000000000 -1 12 112
+                17 FETCH tail 0 1000000000000 3 12 112
+                17 FETCH group/second 0 1000000000000 3 12 112
+                17 FINAL_READ final 0 1000000000000 3 12 112""");
+        String gap = "19 OFFSET_GAP operator %d %d -1 1000000000000 -1";
+
+        assertThat(findViolations(history + gap.formatted(0, 1))).isEmpty();
+        for (String declaration : List.of("", gap.formatted(1, 1), gap.formatted(0, 2))) {
+            assertThat(findViolations(history + declaration))
+                    .contains(Violation.LOST_RECORD, Violation.OFFSET_DISCONTINUITY);
+        }
+        assertThat(findViolations(history.replaceAll("17 FETCH tail.*", "") + gap.formatted(0, 1)))
+                .containsExactly(Violation.UNDELIVERED_RECORD);
     }
 
     @ParameterizedTest
@@ -105,6 +139,21 @@ class HistoryCheckerTest {
 
         Files.writeString(file, VALID_HISTORY);
         assertThatThrownBy(() -> HistoryFile.readEvents(file)).hasMessageContaining("does not start with");
+    }
+
+    /** Returns records of partition 1 that the group never commits, and receives either at once or at the end. */
+    private static String createBacklog(int recordCount, int intervalSeconds, boolean isDeliveredAtOnce) {
+        StringBuilder load = new StringBuilder();
+        StringBuilder end = new StringBuilder();
+        for (int offset = 0; offset < recordCount; offset++) {
+            String line = offset * intervalSeconds * 1_000 + " %s 1 " + offset + " 1 " + (100 + offset) + " 0\n";
+            load.append(line.formatted("SEND producer"))
+                    .append(line.formatted("ACKNOWLEDGE producer"))
+                    .append(line.formatted("FETCH tail"));
+            (isDeliveredAtOnce ? load : end).append(line.formatted("FETCH group/second"));
+            end.append(line.formatted("FINAL_READ final"));
+        }
+        return load.append(end).toString();
     }
 
     private static Set<Violation> findViolations(String history) {

@@ -25,7 +25,7 @@ class HistoryFaultTest {
     void keepsPromisesDuringKillAndPause(@TempDir Path directory) throws Exception {
         Path historyFile = directory.resolve("history.log");
         Workload workload =
-                new Workload(fixture.getBootstrapServers(), Map.of(), "history", 12, 400, Duration.ofSeconds(30));
+                new Workload(fixture.getBootstrapServers(), Map.of(), "history", 12, 400, Duration.ofSeconds(30), true);
 
         HistoryRecorder.recordHistory(workload, historyFile, () -> injectFaults(fixture.getCluster()));
 

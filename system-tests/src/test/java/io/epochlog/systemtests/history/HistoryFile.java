@@ -7,8 +7,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -17,6 +19,7 @@ final class HistoryFile implements Closeable {
     private static final String HEADER = "epochlog-history 1";
 
     private final BufferedWriter writer;
+    private final Map<Event.Type, Long> eventCounts = new EnumMap<>(Event.Type.class);
     private final long startTimeMs = System.currentTimeMillis();
     private final long startTimeNs = System.nanoTime();
 
@@ -43,6 +46,7 @@ final class HistoryFile implements Closeable {
 
     synchronized void appendEvent(
             Event.Type type, String client, int partition, long offset, int leaderEpoch, long recordId, long checksum) {
+        eventCounts.merge(type, 1L, Long::sum);
         long timeMs = startTimeMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startTimeNs);
         try {
             writer.write(
@@ -51,6 +55,10 @@ final class HistoryFile implements Closeable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    synchronized long getEventCount(Event.Type type) {
+        return eventCounts.getOrDefault(type, 0L);
     }
 
     /** Records a CLIENT_ERROR and prints its cause. */

@@ -61,7 +61,8 @@ public final class HistoryMain implements Callable<Integer> {
                             topic,
                             partitionCount,
                             recordsPerSecond,
-                            Duration.ofSeconds(durationSeconds)),
+                            Duration.ofSeconds(durationSeconds),
+                            true),
                     historyFile,
                     () -> System.out.println("load on topic " + topic + " started at " + Instant.now()));
         }

@@ -1,5 +1,7 @@
 package io.epochlog.systemtests.history;
 
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,9 +15,12 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the clients of one recording, each on its own thread, then reads the whole topic once more. */
-final class HistoryRecorder {
+final class HistoryRecorder implements Closeable {
     /** The consumer that has no group and never commits, so that its stalls are those of the partitions. */
     static final String TAIL_CLIENT = "tail";
+
+    /** The tail consumer and both groups. */
+    static final int READER_COUNT = 3;
 
     private static final List<String> GROUP_PROTOCOLS = List.of("classic", "consumer");
     private static final int PRODUCER_COUNT = 4;
@@ -24,55 +29,82 @@ final class HistoryRecorder {
 
     private final Workload workload;
     private final HistoryFile history;
+    private final Admin admin;
+    private final RecordedTopic topic;
     private final OffsetObserver observer;
+    private final List<Thread> producerThreads = new ArrayList<>();
     private final List<Thread> readerThreads = new ArrayList<>();
     private volatile long @Nullable [] finalEndOffsets;
+    private volatile boolean isLoadStopped;
     private volatile boolean isStopped;
 
     private interface Task {
         void run() throws Exception;
     }
 
-    private HistoryRecorder(Workload workload, HistoryFile history, Admin admin) {
+    HistoryRecorder(Workload workload, Path file) throws IOException {
         this.workload = workload;
-        this.history = history;
-        this.observer = new OffsetObserver(workload, history, admin);
+        history = new HistoryFile(file);
+        admin = Admin.create(workload.createClientConfig("observer"));
+        topic = new RecordedTopic(workload.topic(), workload.partitionCount());
+        observer = new OffsetObserver(workload, topic, history, admin);
     }
 
     /** Creates the topic and records its history. {@code onStart} runs on the calling thread during the load. */
     static void recordHistory(Workload workload, Path file, Runnable onStart) throws Exception {
-        try (Admin admin = Admin.create(workload.createClientConfig("observer"));
-                HistoryFile history = new HistoryFile(file)) {
-            admin.createTopics(List.of(new NewTopic(workload.topic(), workload.partitionCount(), (short) 3)))
-                    .all()
-                    .get();
-            new HistoryRecorder(workload, history, admin).runClients(onStart);
+        try (HistoryRecorder recorder = new HistoryRecorder(workload, file)) {
+            recorder.startClients();
+            onStart.run();
+            recorder.completeHistory();
         }
     }
 
-    private void runClients(Runnable onStart) throws Exception {
-        try {
-            startReaders();
-            List<Thread> producerThreads = new ArrayList<>();
-            for (int index = 0; index < PRODUCER_COUNT; index++) {
-                RecordingProducer producer = new RecordingProducer(workload, history, index, PRODUCER_COUNT);
-                producerThreads.add(startClient("producer-" + index, producer::produceRecords));
-            }
-            onStart.run();
-            joinThreads(producerThreads);
-            readFinalState();
-        } finally {
-            isStopped = true;
-            joinThreads(readerThreads);
+    void startClients() throws InterruptedException, ExecutionException {
+        admin.createTopics(List.of(new NewTopic(workload.topic(), workload.partitionCount(), (short) 3)))
+                .all()
+                .get();
+        startReaders();
+        for (int index = 0; index < PRODUCER_COUNT; index++) {
+            RecordingProducer producer = new RecordingProducer(workload, topic, history, index, PRODUCER_COUNT);
+            producerThreads.add(startClient("producer-" + index, () -> producer.produceRecords(() -> isLoadStopped)));
         }
+    }
+
+    long getEventCount(Event.Type type) {
+        return history.getEventCount(type);
+    }
+
+    /** Ends the producers before the workload's duration. */
+    void stopLoad() {
+        isLoadStopped = true;
+    }
+
+    /** Waits for the producers, and then until every reader has reached the log end. */
+    void completeHistory() throws InterruptedException, ExecutionException, TimeoutException {
+        joinThreads(producerThreads);
+        readFinalState();
+        isStopped = true;
+        joinThreads(readerThreads);
         history.appendEvent(Event.Type.END, "recorder", -1, -1);
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopLoad();
+        isStopped = true;
+        try (admin;
+                history) {
+            joinThreads(readerThreads);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void startReaders() {
         readerThreads.add(startClient(
                 TAIL_CLIENT,
                 () -> new RecordingConsumer(workload, history, TAIL_CLIENT)
-                        .readPartitions(Event.Type.FETCH, offsets -> isStopped || hasReachedEnd(offsets))));
+                        .readPartitions(topic, Event.Type.FETCH, offsets -> isStopped || hasReachedEnd(offsets))));
         startQueries("observer", () -> observer.queryEndOffsets("observer"));
         for (String protocol : GROUP_PROTOCOLS) {
             startQueries(protocol + "/observer", () -> observer.queryCommittedOffsets(protocol, "observer"));
@@ -80,7 +112,9 @@ final class HistoryRecorder {
             readerThreads.add(startClient(
                     client,
                     () -> new RecordingConsumer(workload, history, client).consumeInGroup(protocol, () -> isStopped)));
-            readerThreads.add(startClient(protocol + "/transient", () -> runTransientMembers(protocol)));
+            if (workload.hasTransientMembers()) {
+                readerThreads.add(startClient(protocol + "/transient", () -> runTransientMembers(protocol)));
+            }
         }
     }
 
@@ -105,7 +139,9 @@ final class HistoryRecorder {
         finalEndOffsets = endOffsets.get();
         new RecordingConsumer(workload, history, "final")
                 .readPartitions(
-                        Event.Type.FINAL_READ, offsets -> hasReachedEnd(offsets) || System.nanoTime() - deadlineNs > 0);
+                        topic,
+                        Event.Type.FINAL_READ,
+                        offsets -> hasReachedEnd(offsets) || System.nanoTime() - deadlineNs > 0);
         for (String protocol : GROUP_PROTOCOLS) {
             while (observer.queryCommittedOffsets(protocol, "final")
                     .filter(this::hasReachedEnd)

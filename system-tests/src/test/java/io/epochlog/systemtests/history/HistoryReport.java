@@ -7,12 +7,14 @@ import java.util.TreeMap;
 
 /** The result of checking one history offline. It depends on nothing but the events. */
 record HistoryReport(Set<Violation> violations, Map<Event.Type, Integer> eventCounts, String text) {
-    static HistoryReport checkHistory(List<Event> events, long maxStallMs) {
+    static HistoryReport checkHistory(List<Event> recordedEvents, long maxStallMs) {
+        Findings findings = new Findings();
+        List<Event> events = DeclaredGaps.removeGaps(recordedEvents, findings);
         if (events.isEmpty()) {
             throw new IllegalArgumentException("the history has no events");
         }
-        Findings findings = new Findings();
         new LogChecker(findings).checkEvents(events);
+        new ProgressChecker(findings, maxStallMs).checkEvents(events);
         OffsetChecker offsetChecker = new OffsetChecker(findings);
         StallChecker stallChecker = new StallChecker(findings, maxStallMs);
         Map<Event.Type, Integer> eventCounts = new TreeMap<>();

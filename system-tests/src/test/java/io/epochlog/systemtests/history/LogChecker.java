@@ -33,9 +33,15 @@ final class LogChecker {
         for (Event event : events) {
             switch (event.type()) {
                 case ACKNOWLEDGE -> {
-                    unacknowledgedIds.remove(event.recordId());
+                    Event send = sends.get(event.recordId());
+                    if (!unacknowledgedIds.remove(event.recordId())
+                            || send.partition() != event.partition()
+                            || send.checksum() != event.checksum()) {
+                        findings.addViolation(Violation.UNEXPECTED_ACKNOWLEDGEMENT, event, "send=" + send);
+                    }
                     checkAcknowledgement(event);
                 }
+                case ASSIGN -> fetchedEndOffsets.computeIfAbsent(event.getGroup(), _ -> new HashMap<>());
                 case FETCH -> checkFetch(event);
                 case END_OFFSET -> checkEndOffset(event);
                 case CLIENT_ERROR -> findings.addViolation(Violation.CLIENT_ERROR, event, "the cause is on stderr");

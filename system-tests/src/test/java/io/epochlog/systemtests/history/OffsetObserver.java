@@ -1,5 +1,6 @@
 package io.epochlog.systemtests.history;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -13,18 +14,18 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
 /** Records the end offsets and the groups' committed offsets, which must never be stale. Any thread may call it. */
-record OffsetObserver(Workload workload, HistoryFile history, Admin admin) {
+record OffsetObserver(Workload workload, RecordedTopic topic, HistoryFile history, Admin admin) {
     private static final int QUERY_TIMEOUT_MS = 3_000;
 
     /** Returns the offset of each partition, or nothing if the query failed with a retriable error. */
     Optional<long[]> queryEndOffsets(String client) throws InterruptedException, ExecutionException {
+        List<TopicPartition> partitions = topic.listPartitions();
         history.appendEvent(Event.Type.QUERY, client, -1, -1);
-        var request = workload.listPartitions().stream()
-                .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+        var request = partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
         var result = admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(QUERY_TIMEOUT_MS));
-        long[] offsets = new long[workload.partitionCount()];
+        long[] offsets = new long[partitions.size()];
         boolean isComplete = true;
-        for (TopicPartition partition : workload.listPartitions()) {
+        for (TopicPartition partition : partitions) {
             try {
                 long offset = result.partitionResult(partition).get().offset();
                 offsets[partition.partition()] = offset;
@@ -41,6 +42,7 @@ record OffsetObserver(Workload workload, HistoryFile history, Admin admin) {
     Optional<long[]> queryCommittedOffsets(String protocol, String observer)
             throws InterruptedException, ExecutionException {
         String client = protocol + "/" + observer;
+        List<TopicPartition> partitions = topic.listPartitions();
         history.appendEvent(Event.Type.QUERY, client, -1, -1);
         Map<TopicPartition, OffsetAndMetadata> committed;
         try {
@@ -53,8 +55,8 @@ record OffsetObserver(Workload workload, HistoryFile history, Admin admin) {
             requireRetriable(e);
             return Optional.empty();
         }
-        long[] offsets = new long[workload.partitionCount()];
-        for (TopicPartition partition : workload.listPartitions()) {
+        long[] offsets = new long[partitions.size()];
+        for (TopicPartition partition : partitions) {
             OffsetAndMetadata offset = committed.get(partition);
             offsets[partition.partition()] = offset == null ? 0 : offset.offset();
             history.appendEvent(

@@ -1,6 +1,7 @@
 package io.epochlog.systemtests.history;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * One consumer with auto.offset.reset=none, so that truncation and an offset out of range end it with an exception.
  * Each instance is used once, by one thread.
  */
-final class RecordingConsumer implements ConsumerRebalanceListener {
+final class RecordingConsumer {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
     private static final long COMMIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -41,12 +42,18 @@ final class RecordingConsumer implements ConsumerRebalanceListener {
     }
 
     /** Reads all partitions from offset 0, without a group, until {@code isComplete} accepts the next offsets. */
-    void readPartitions(Event.Type type, Predicate<long[]> isComplete) {
-        long[] nextOffsets = new long[workload.partitionCount()];
+    void readPartitions(RecordedTopic topic, Event.Type type, Predicate<long[]> isComplete) {
+        long[] nextOffsets = new long[0];
         try (var consumer = createConsumer(Map.of())) {
-            consumer.assign(workload.listPartitions());
-            workload.listPartitions().forEach(partition -> consumer.seek(partition, 0));
             while (!isComplete.test(nextOffsets)) {
+                List<TopicPartition> partitions = topic.listPartitions();
+                if (partitions.size() > nextOffsets.length) {
+                    consumer.assign(partitions);
+                    partitions
+                            .subList(nextOffsets.length, partitions.size())
+                            .forEach(partition -> consumer.seek(partition, 0));
+                    nextOffsets = Arrays.copyOf(nextOffsets, partitions.size());
+                }
                 for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
                     Workload.appendRecord(history, type, client, record);
                     nextOffsets[record.partition()] = record.offset() + 1;
@@ -59,13 +66,13 @@ final class RecordingConsumer implements ConsumerRebalanceListener {
     void consumeInGroup(String protocol, BooleanSupplier isStopped) {
         Map<String, Object> config =
                 new HashMap<>(Map.of("group.id", getGroupId(workload, protocol), "group.protocol", protocol));
-        if (protocol.equals("classic")) {
+        if (protocol.equals("classic") && workload.hasTransientMembers()) {
             config.putAll(
                     Map.of("session.timeout.ms", 6_000, "heartbeat.interval.ms", 500, "max.poll.interval.ms", 20_000));
         }
         var consumer = createConsumer(config);
         try {
-            consumer.subscribe(List.of(workload.topic()), this);
+            consumer.subscribe(List.of(workload.topic()), createListener(consumer));
             long lastCommitNs = System.nanoTime();
             while (!isStopped.getAsBoolean()) {
                 pollRecords(consumer);
@@ -83,14 +90,22 @@ final class RecordingConsumer implements ConsumerRebalanceListener {
         return workload.topic() + "-" + protocol;
     }
 
-    @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        partitions.forEach(partition -> history.appendEvent(Event.Type.ASSIGN, client, partition.partition(), -1));
-    }
+    private ConsumerRebalanceListener createListener(KafkaConsumer<byte[], byte[]> consumer) {
+        return new ConsumerRebalanceListener() {
+            @Override
+            public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+                partitions.forEach(
+                        partition -> history.appendEvent(Event.Type.ASSIGN, client, partition.partition(), -1));
+            }
 
-    @Override
-    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        partitions.forEach(uncommittedOffsets::remove);
+            @Override
+            public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+                if (!workload.hasTransientMembers() && !uncommittedOffsets.isEmpty()) {
+                    commitOffsets(consumer);
+                }
+                partitions.forEach(uncommittedOffsets::remove);
+            }
+        };
     }
 
     private void pollRecords(KafkaConsumer<byte[], byte[]> consumer) {

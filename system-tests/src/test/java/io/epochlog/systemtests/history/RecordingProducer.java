@@ -5,16 +5,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One idempotent producer that sends at a fixed rate, with skewed partitions and record sizes. Runs on one thread. */
-record RecordingProducer(Workload workload, HistoryFile history, int producerIndex, int producerCount) {
+record RecordingProducer(
+        Workload workload, RecordedTopic topic, HistoryFile history, int producerIndex, int producerCount) {
     private static final List<String> COMPRESSION_TYPES = List.of("none", "lz4", "none", "zstd");
 
     /** Returns when every record is acknowledged or has failed. */
-    void produceRecords() {
+    void produceRecords(BooleanSupplier isStopped) {
         String client = "producer-" + producerIndex;
         Map<String, Object> config = workload.createClientConfig(client);
         config.put("delivery.timeout.ms", (int) Workload.RECOVERY_TIMEOUT.toMillis());
@@ -24,10 +26,14 @@ record RecordingProducer(Workload workload, HistoryFile history, int producerInd
         long intervalNs = 1_000_000_000L * producerCount / workload.recordsPerSecond();
         try (var producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
             long startNs = System.nanoTime();
-            for (long index = 0; index * intervalNs < workload.duration().toNanos(); index++) {
+            for (long index = 0;
+                    index * intervalNs < workload.duration().toNanos() && !isStopped.getAsBoolean();
+                    index++) {
                 LockSupport.parkNanos(startNs + index * intervalNs - System.nanoTime());
                 long recordId = index * producerCount + producerIndex;
-                int partition = (int) (Math.pow(random.nextDouble(), 2) * workload.partitionCount());
+                int partitionCount = producer.partitionsFor(workload.topic()).size();
+                topic.raisePartitionCount(partitionCount);
+                int partition = (int) (Math.pow(random.nextDouble(), 2) * partitionCount);
                 byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(recordId).array();
                 byte[] value = new byte[random.nextInt(1_000) == 0 ? random.nextInt(100_000) : random.nextInt(1_500)];
                 random.nextBytes(value);

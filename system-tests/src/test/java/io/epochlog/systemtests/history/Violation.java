@@ -30,6 +30,14 @@ enum Violation {
     UNDELIVERED_RECORD,
     /** P5: a partition made no progress for a client for longer than the limit. */
     STALL,
+    /** A group received nothing new from a partition that kept acknowledging records. */
+    DELIVERY_STALL,
+    /** A group's committed offset stayed behind its deliveries while the partition kept acknowledging records. */
+    COMMIT_STALL,
+    /** A record was acknowledged twice, or for another partition or content than it was sent with. */
+    UNEXPECTED_ACKNOWLEDGEMENT,
+    /** The final log holds a record in a declared offset gap. */
+    RECORD_IN_GAP,
     /** A client got an error that a retry does not resolve. */
     CLIENT_ERROR,
     /** The recording did not end normally, acknowledged nothing or left a send without an outcome. */

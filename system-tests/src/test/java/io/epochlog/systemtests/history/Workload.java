@@ -3,21 +3,24 @@ package io.epochlog.systemtests.history;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
 
-/** The parameters of one recording, and the client settings and record format that all its clients share. */
+/**
+ * The parameters of one recording, and the client settings and record format that all its clients share.
+ *
+ * @param hasTransientMembers whether members join and leave, and give up partitions without committing. Otherwise each
+ *     group has one member with the default timeouts, which receives every record exactly once.
+ */
 record Workload(
         String bootstrapServers,
         Map<String, String> clientProperties,
         String topic,
         int partitionCount,
         int recordsPerSecond,
-        Duration duration) {
+        Duration duration,
+        boolean hasTransientMembers) {
     /** Bounds each wait for an unavailable cluster. */
     static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
@@ -30,12 +33,6 @@ record Workload(
                 "socket.connection.setup.timeout.max.ms", 1_000));
         config.putAll(clientProperties);
         return config;
-    }
-
-    List<TopicPartition> listPartitions() {
-        return IntStream.range(0, partitionCount)
-                .mapToObj(partition -> new TopicPartition(topic, partition))
-                .toList();
     }
 
     static long computeChecksum(byte[] key, byte[] value) {

@@ -1,8 +1,8 @@
 package io.epochlog.bench.client.light;
 
+import io.epochlog.bench.BenchException;
 import io.epochlog.wire.EncodedRequest;
 import io.epochlog.wire.ResponseDecoder;
-import io.epochlog.bench.BenchException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -31,8 +31,6 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.ResponseHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +47,8 @@ final class BrokerConnection {
         void handleBody(ByteBuffer body, short version);
     }
 
-    private record InFlightRequest(ResponseDecoder decoder, long deadlineUs, BodyHandler handler, Runnable onDisconnect) {}
+    private record InFlightRequest(
+            ResponseDecoder decoder, long deadlineUs, BodyHandler handler, Runnable onDisconnect) {}
 
     private final ClientNetwork network;
     private final ArrayDeque<InFlightRequest> inFlight = new ArrayDeque<>(2);
@@ -95,7 +94,9 @@ final class BrokerConnection {
     String describeState() {
         String state = isReady ? "ready" : channel == null ? "disconnected" : "connecting";
         return node.id() + " (" + state + ", in flight: "
-                + inFlight.stream().map(request -> request.decoder().header().apiKey()).toList() + ")";
+                + inFlight.stream()
+                        .map(request -> request.decoder().header().apiKey())
+                        .toList() + ")";
     }
 
     long getReconnectTimeUs() {
@@ -127,8 +128,9 @@ final class BrokerConnection {
             throw new UnsupportedVersionException(
                     "broker " + node + " supports no usable version of " + request.apiKey());
         }
-        EncodedRequest encodedRequest = EncodedRequest.encodeRequest(request.build(version).data(), version, network.getClientId(), nextCorrelationId++);
-ByteBuffer encoded = encodedRequest.payload();
+        EncodedRequest encodedRequest = EncodedRequest.encodeRequest(
+                request.build(version).data(), version, network.getClientId(), nextCorrelationId++);
+        ByteBuffer encoded = encodedRequest.payload();
         long deadlineUs =
                 ClientNetwork.getTimeUs() + 1000L * network.getSettings().requestTimeoutMs();
         inFlight.add(new InFlightRequest(encodedRequest.decoder(), deadlineUs, handler, onDisconnect));
