@@ -50,7 +50,7 @@ final class TopicValidation {
         } catch (IllegalArgumentException e) {
             throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
         }
-        TopicConfig merged = new TopicConfig(overrides);
+        TopicConfig merged = config.withOverrides(overrides);
         if (topicName.equals(Topic.OFFSETS_TOPIC_NAME)
                 && (merged.getRetentionMs() != -1 || merged.getRetentionBytes() != -1)) {
             throw new RequestException(

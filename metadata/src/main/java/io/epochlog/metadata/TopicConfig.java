@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.codec.Since;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,12 +9,33 @@ import java.util.TreeMap;
  * A topic's settings.
  *
  * @param overrides the explicitly set keys, under Kafka's names, sorted
+ * @param hadRetentionLimit whether earlier settings of the topic had a retention limit
  */
-public record TopicConfig(Map<String, String> overrides) {
+public record TopicConfig(
+        Map<String, String> overrides, @Since(2) boolean hadRetentionLimit) {
     public static final TopicConfig DEFAULTS = new TopicConfig(Map.of());
 
     public TopicConfig {
         overrides = Collections.unmodifiableSortedMap(new TreeMap<>(overrides));
+    }
+
+    /** Creates the settings of a new topic. */
+    public TopicConfig(Map<String, String> overrides) {
+        this(overrides, false);
+    }
+
+    /** Returns the settings that succeed these. */
+    public TopicConfig withOverrides(Map<String, String> newOverrides) {
+        return newOverrides.equals(overrides) ? this : new TopicConfig(newOverrides, mayHaveExpiredRecords());
+    }
+
+    public boolean hasRetentionLimit() {
+        return getRetentionMs() >= 0 || getRetentionBytes() >= 0;
+    }
+
+    /** Returns whether retention can be the cause of a leader's log start. */
+    public boolean mayHaveExpiredRecords() {
+        return hadRetentionLimit || hasRetentionLimit();
     }
 
     /** Returns -1 for no limit. */

@@ -2,6 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -27,6 +28,7 @@ final class Follower implements Role {
     private final PartitionLog log;
     private final PartitionState state;
     private Phase phase;
+    private long leaderLogStartOffset;
 
     Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
         this.context = context;
@@ -75,6 +77,10 @@ final class Follower implements Role {
         } else if (isInsideBatch(search.getResult().offset())) {
             phase = createSearch();
             throw createPhaseError("an epoch end at " + search.getResult() + ", inside a batch,");
+        } else if (!DeletionValidator.isTruncationPossible(
+                context.controller().getImage(), log, getEpoch(), search.getResult())) {
+            phase = createSearch();
+            throw createPhaseError("an epoch end at " + search.getResult() + ", which contradicts the epoch's start,");
         } else {
             context.metrics().multiRoundTruncations.add(search.getRoundCount() > 1 ? 1 : 0);
             truncateLog(search.getResult());
@@ -85,6 +91,7 @@ final class Follower implements Role {
         if (!(phase instanceof Fetching)) {
             throw createPhaseError("records");
         }
+        DeletionValidator.validateBounds(data);
         for (int index = 0; index < data.startedEpochs().size(); index++) {
             int epoch = data.startedEpochs().get(index);
             if (epoch <= log.getEpochHistory().getLastEpoch() || epoch > getEpoch()) {
@@ -95,21 +102,43 @@ final class Follower implements Role {
         }
         if (data.batches().hasRemaining()) {
             ReplicatedBatches.validateBatches(data.batches(), log.getEndPosition());
-            log.append(data.batches(), context.getAppendTimeMs());
+            log.append(data.batches(), data.appendTimeMs() > 0 ? data.appendTimeMs() : context.getAppendTimeMs());
         }
         log.advanceHighWatermark(Math.min(data.highWatermark(), log.getLogEndOffset()));
-        if (data.logStartOffset() > log.getLogStartOffset()) {
-            log.advanceLogStart(Math.min(data.logStartOffset(), log.getHighWatermark()));
+        leaderLogStartOffset = data.logStartOffset();
+        applyLeaderLogStart();
+    }
+
+    /** The leader's log start can arrive before the metadata that allows it. */
+    @Override
+    public void handleMetadata(Topic topic, PartitionState newState) {
+        if (phase instanceof Fetching) {
+            applyLeaderLogStart();
         }
     }
 
-    /** R11. The records that it replaces are all below the leader's log start. */
+    /** Deletion evidence: the leader has deleted these committed records, and the metadata shows a cause for that. */
+    private void applyLeaderLogStart() {
+        if (leaderLogStartOffset > log.getLogStartOffset()) {
+            log.advanceLogStart(Math.min(leaderLogStartOffset, Math.min(log.getHighWatermark(), getLogStartLimit())));
+        }
+    }
+
+    private long getLogStartLimit() {
+        return DeletionValidator.getLogStartLimit(context.controller().getImage(), log);
+    }
+
+    /**
+     * R11. Deletion evidence: the records that the snapshot replaces are all below the leader's log start. If the metadata
+     * shows no cause for that, they go to quarantine.
+     */
     void handleSnapshot(LogSnapshot snapshot) {
         if (!(phase instanceof Fetching) || snapshot.offset() <= log.getLogEndOffset()) {
             throw createPhaseError("a snapshot at offset=" + snapshot.offset());
         }
+        DeletionValidator.validateSnapshot(snapshot, log, getEpoch());
         context.metrics().snapshotInstalls.increment();
-        log.installSnapshot(snapshot, false, beginRewrite());
+        log.installSnapshot(snapshot, log.getLogEndOffset() > getLogStartLimit(), beginRewrite());
     }
 
     private Searching createSearch() {

@@ -3,6 +3,7 @@ package io.epochlog.replication;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.replication.protocol.ClockReading;
 import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.runtime.PacedTask;
@@ -136,6 +137,7 @@ final class FollowerSession {
     /** The state of one connection. Nothing in it survives a reconnect. */
     private final class Link implements PeerListener {
         private final PeerConnection connection;
+        private final ClockExchange clockExchange;
         private final Set<Follower> requesters = new LinkedHashSet<>();
 
         private final List<FollowerMessage.Departure> departures = new ArrayList<>();
@@ -156,6 +158,7 @@ final class FollowerSession {
         Link(Endpoint endpoint) {
             connection =
                     context.runtime().network().connect(leader.brokerId(), endpoint, PeerService.REPLICATION, this);
+            clockExchange = new ClockExchange(context, connection);
             connection.sendMessage(
                     FollowerMessage.CODEC,
                     new FollowerMessage.Hello(context.identity().incarnation()));
@@ -167,8 +170,10 @@ final class FollowerSession {
             lastReceiveMs = context.clock().getActiveMs();
             lastContactMs = lastReceiveMs;
             closedByLeader = false;
+            clockExchange.handleContact();
             switch (connection.decodeMessage(LeaderMessage.CODEC, bytes)) {
                 case LeaderMessage.Response response -> handleResponse(response);
+                case LeaderMessage.Clock(ClockReading reading) -> clockExchange.handleReading(reading);
                 case LeaderMessage.SnapshotPart part -> handleSnapshotPart(part);
             }
         }
@@ -242,6 +247,10 @@ final class FollowerSession {
             boolean creditGranted = grantCredit(!starts.isEmpty());
             if (fetchDue || creditGranted || !requesters.isEmpty() || !departures.isEmpty()) {
                 sentDiskFull = context.store().isDiskFull();
+                ClockReading reading = clockExchange.pollReading();
+                if (reading != null) {
+                    connection.sendMessage(FollowerMessage.CODEC, new FollowerMessage.Clock(reading));
+                }
                 connection.sendMessage(
                         FollowerMessage.CODEC,
                         new FollowerMessage.Fetch(

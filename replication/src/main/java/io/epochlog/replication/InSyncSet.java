@@ -181,7 +181,9 @@ final class InSyncSet {
         if (members.size() < MIN_RECORDED_COUNT) {
             requestHandOver(nowMs);
         } else if (proposalVersion == NO_PROPOSAL
-                && !(members.size() == state.isr().size() && members.containsAll(state.isr()))) {
+                && !(members.size() == state.isr().size() && members.containsAll(state.isr()))
+                // Followers that are lost together time out at different ticks, and the next leader needs them all.
+                && !areAllFollowersSilent(nowMs, context.settings().stallTimeoutMs() / 2)) {
             followers.forEach(follower -> follower.proposed = members.contains(follower.getIdentity()));
             submitProposal(
                     new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members));
@@ -222,12 +224,14 @@ final class InSyncSet {
     /** Asks for another leader when no follower is heard, although the controller hears a member. */
     private void requestHandOver(long nowMs) {
         MetadataImage image = context.controller().getImage();
-        if (followers.stream()
-                        .allMatch(follower -> follower.getSilenceMs(nowMs)
-                                > context.settings().stallTimeoutMs() * 3 / 2)
+        if (areAllFollowersSilent(nowMs, context.settings().stallTimeoutMs() * 3 / 2)
                 && followers.stream().anyMatch(follower -> follower.recorded && image.isLive(follower.getIdentity()))) {
             context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch(), false));
         }
+    }
+
+    private boolean areAllFollowersSilent(long nowMs, long durationMs) {
+        return followers.stream().allMatch(follower -> follower.getSilenceMs(nowMs) > durationMs);
     }
 
     private boolean holdsEpochStart(FollowerProgress follower) {

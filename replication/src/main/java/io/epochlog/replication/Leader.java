@@ -142,7 +142,7 @@ final class Leader implements Role, PartitionLeader {
         config = topic.config();
         internal = topic.isInternal();
         minInSyncCount = config.getMinInSyncReplicas();
-        leaderSet.setRetaining(this, config.getRetentionMs() >= 0 || config.getRetentionBytes() >= 0);
+        leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit());
         // A reassignment appends its replicas to the assignment, so the first three are never new.
         throttledBrokerIds = state.targetReplicas().isEmpty()
                 ? List.of()
@@ -202,9 +202,11 @@ final class Leader implements Role, PartitionLeader {
         return internal && followerOffset < logStartBarrier ? 0 : log.getLogStartOffset();
     }
 
-    /** Returns whether appends must wait, because the local disk or an ISR member's is behind. */
+    /** Returns whether appends must wait, because the local disk or an ISR member's is behind, or for a peer's clock. */
     boolean isBacklogged() {
-        return context.store().isBacklogged() || isr.hasBackloggedMember();
+        return context.store().isBacklogged()
+                || isr.hasBackloggedMember()
+                || !context.medianClock().isReady();
     }
 
     void handleAppend(int sizeBytes) {
@@ -255,12 +257,8 @@ final class Leader implements Role, PartitionLeader {
         }
     }
 
-    /** R11. */
-    void applyRetention() {
-        if (epochCommitted) {
-            advanceLogStart(log.findRetentionOffset(
-                    context.getLoop().getWallClockMs(), config.getRetentionMs(), config.getRetentionBytes()));
-        }
+    TopicConfig getConfig() {
+        return config;
     }
 
     /** Has {@link #reviewTimeouts} run on each tick until nothing is outstanding. */

@@ -3,6 +3,7 @@ package io.epochlog.replication;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.protocol.ClockReading;
 import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.FollowerMessage.Departure;
 import io.epochlog.replication.protocol.FollowerMessage.EpochLookup;
@@ -40,6 +41,7 @@ final class LeaderSession {
     private final PeerConnection connection;
     private final BrokerIncarnation follower;
     private final SendScheduler scheduler;
+    private final ClockExchange clockExchange;
     private final WireWriter reusedWriter;
     private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<PartitionId, EpochLookup> waitingLookups = new LinkedHashMap<>();
@@ -64,6 +66,7 @@ final class LeaderSession {
         this.follower = follower;
         context = leaderSet.getContext();
         scheduler = new SendScheduler(leaderSet);
+        clockExchange = new ClockExchange(context, connection);
         reusedWriter = new WireWriter(0, connection.getProtocolVersion());
         lastContactMs = context.clock().getActiveMs();
         lastTurnMs = lastContactMs;
@@ -146,6 +149,10 @@ final class LeaderSession {
         if (!pendingProbes.isEmpty()) {
             sentProbeSequence = pendingProbes.getLast().sequence();
         }
+        ClockReading reading = clockExchange.pollReading();
+        if (reading != null) {
+            connection.sendMessage(LeaderMessage.CODEC, new LeaderMessage.Clock(reading));
+        }
         int sizeEstimate = 64;
         for (LeaderMessage.PartitionData partition : partitions) {
             sizeEstimate += partition.batches().remaining() + 32;
@@ -201,6 +208,7 @@ final class LeaderSession {
     private void handleFetch(FollowerMessage.Fetch fetch) {
         lastContactMs = context.clock().getActiveMs();
         leaderSet.recordContact(lastContactMs);
+        clockExchange.handleContact();
         followerDiskFull = fetch.diskFull();
         fetch.departures().forEach(this::handleDeparture);
         if (!fetch.lookups().isEmpty()) {
@@ -308,6 +316,8 @@ final class LeaderSession {
             FollowerMessage message = connection.decodeMessage(FollowerMessage.CODEC, bytes);
             if (session != null && message instanceof FollowerMessage.Fetch fetch) {
                 session.handleFetch(fetch);
+            } else if (session != null && message instanceof FollowerMessage.Clock(ClockReading reading)) {
+                session.clockExchange.handleReading(reading);
             } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation)) {
                 openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation));
             } else {

@@ -37,9 +37,9 @@ final class LeaderSet {
     private final Map<PartitionId, Leader> leaders = new LinkedHashMap<>();
     private final Map<Integer, LeaderSession> sessions = new LinkedHashMap<>();
     private final Set<Leader> watchedLeaders = new LinkedHashSet<>();
-    private final Set<Leader> retainingLeaders = new LinkedHashSet<>();
     private final Set<AppendQueue> backloggedQueues = new LinkedHashSet<>();
     private final MetadataRefresher refresher;
+    private final RetentionTask retention;
     private final PacedTask sendTask;
     private final ReassignmentThrottle throttle;
     private long lastContactMs;
@@ -53,6 +53,7 @@ final class LeaderSet {
     LeaderSet(ReplicationContext context) {
         this.context = context;
         refresher = new MetadataRefresher(context.controller());
+        retention = new RetentionTask(context, refresher);
         sendTask = new PacedTask(context.getLoop(), context.settings().sendIntervalNanos(), this::sendResponses);
         throttle = new ReassignmentThrottle(
                 context.getLoop(),
@@ -89,7 +90,7 @@ final class LeaderSet {
     void removeLeader(Leader leader) {
         leaders.remove(leader.getPartitionId(), leader);
         watchedLeaders.remove(leader);
-        retainingLeaders.remove(leader);
+        retention.setEnabled(leader, false);
         uncommittedEpochCount -= leader.isEpochCommitted() ? 0 : 1;
     }
 
@@ -116,15 +117,15 @@ final class LeaderSet {
     }
 
     void setWatched(Leader leader, boolean watched) {
-        setMembership(watchedLeaders, leader, watched);
+        if (watched) {
+            watchedLeaders.add(leader);
+        } else {
+            watchedLeaders.remove(leader);
+        }
     }
 
-    void setRetaining(Leader leader, boolean retaining) {
-        setMembership(retainingLeaders, leader, retaining);
-    }
-
-    void applyRetention() {
-        retainingLeaders.forEach(Leader::applyRetention);
+    RetentionTask getRetention() {
+        return retention;
     }
 
     /** Returns whether this broker's own store was recently backlogged or slow to sync. */
@@ -233,13 +234,5 @@ final class LeaderSet {
 
     private void sendResponses() {
         sessions.values().forEach(LeaderSession::sendResponse);
-    }
-
-    private static void setMembership(Set<Leader> set, Leader leader, boolean member) {
-        if (member) {
-            set.add(leader);
-        } else {
-            set.remove(leader);
-        }
     }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
@@ -26,6 +27,7 @@ public final class ReplicaManager implements LocalReplicas {
     private final ControllerChannel controller;
     private final LogStore store;
     private final ActiveClock clock;
+    private final MedianClock medianClock;
     private final ReplicationMetrics metrics;
     private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
     private @Nullable ReplicaSet replicas;
@@ -37,17 +39,20 @@ public final class ReplicaManager implements LocalReplicas {
         this.controller = controller;
         this.store = store;
         clock = new ActiveClock(runtime.loop());
+        medianClock = new MedianClock(runtime.loop(), runtime.nodeId(), this::getHostName);
         metrics = new ReplicationMetrics(runtime.metrics());
         controller.addMetadataListener(update -> runIfServing(set -> set.applyUpdate(update)));
         runtime.network().listen(PeerService.REPLICATION, this::acceptFollower);
         runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
             clock.handleTick();
+            medianClock.updateMedian();
             runIfServing(ReplicaSet::handleTick);
         });
         runtime.loop()
                 .repeatEveryMs(
                         settings.retentionIntervalMs(),
-                        () -> runIfServing(set -> set.getLeaders().applyRetention()));
+                        () -> runIfServing(
+                                set -> set.getLeaders().getRetention().runRound()));
         registerGauge(
                 "leader_partitions",
                 "Partitions that this broker leads.",
@@ -68,6 +73,10 @@ public final class ReplicaManager implements LocalReplicas {
                 "epoch_lookups_waiting_peak",
                 "Most epoch lookups that have waited at once for their epoch to start.",
                 set -> set.getLeaders().getPeakWaitingLookupCount());
+        registerGauge(
+                "clock_skew_milliseconds",
+                "How far this broker's clock is ahead of the median of its peers' and its own.",
+                _ -> medianClock.getLocalSkewMs());
         runtime.metrics()
                 .registerGaugeFamily(new GaugeFamily(
                         "partition_high_watermark",
@@ -81,7 +90,8 @@ public final class ReplicaManager implements LocalReplicas {
     public void beginIncarnation(BrokerIncarnation identity) {
         ProposalSender proposals = new ProposalSender(runtime.loop(), controller);
         replicas = new ReplicaSet(
-                new ReplicationContext(identity, runtime, settings, controller, store, clock, proposals, metrics),
+                new ReplicationContext(
+                        identity, runtime, settings, controller, store, clock, medianClock, proposals, metrics),
                 leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));
         replicas.applyImage(controller.getImage());
     }
@@ -135,6 +145,11 @@ public final class ReplicaManager implements LocalReplicas {
         } else {
             replicas.getFollowers().awaitElections(task);
         }
+    }
+
+    private String getHostName(int brokerId) {
+        BrokerState broker = controller.getImage().findBroker(brokerId);
+        return broker == null ? "" : broker.profile().machine();
     }
 
     private PeerListener acceptFollower(PeerConnection connection) {

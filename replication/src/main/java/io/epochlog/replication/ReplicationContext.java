@@ -14,6 +14,7 @@ record ReplicationContext(
         ControllerChannel controller,
         LogStore store,
         ActiveClock clock,
+        MedianClock medianClock,
         ProposalSender proposals,
         ReplicationMetrics metrics) {
     EventLoop getLoop() {
@@ -27,6 +28,6 @@ record ReplicationContext(
 
     /** R11: returns the stamp for batches that are appended now. */
     long getAppendTimeMs() {
-        return getLoop().getWallClockMs();
+        return medianClock.getAppendTimeMs();
     }
 }

@@ -2,11 +2,13 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.replication.protocol.LeaderMessage.PartitionData;
+import io.epochlog.storage.AppendTime;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,7 +133,7 @@ final class Subscription {
         if (!closed
                 && (sentHighWatermark != log.getHighWatermark()
                         || sentLogStartOffset != leader.getLogStartForFollower(cursorOffset))) {
-            sink.accept(createData(List.of(), NO_BATCHES));
+            sink.accept(createData(List.of(), NO_BATCHES, 0));
         }
     }
 
@@ -158,14 +160,17 @@ final class Subscription {
         // The response is encoded before the store next changes.
         ByteBuffer batches = log.viewCached(readOffset, endOffset, maxBytes);
         if (batches != null) {
-            sendBatches(lane, batches);
+            sendBatches(lane, batches, log.listCachedAppendTimes(readOffset, BatchHeader.findEndOffset(batches)));
             return;
         }
         lane.beginRead();
         log.read(readOffset, endOffset, maxBytes, ReadPriority.REBUILD, result -> {
             lane.endRead();
             if (!closed) {
-                sendBatches(lane, result.getBatchesOrEmpty());
+                sendBatches(
+                        lane,
+                        result.getBatchesOrEmpty(),
+                        result instanceof ReadResult.Batches read ? read.appendTimes() : List.of());
             }
         });
     }
@@ -188,19 +193,29 @@ final class Subscription {
             next = log.getEpochHistory().findNextEntry(cursorEpoch);
         }
         if (!startedEpochs.isEmpty()) {
-            sendEntries(lane, startedEpochs, NO_BATCHES);
+            lane.sendData(createData(startedEpochs, NO_BATCHES, 0));
+            recordSentPosition();
         }
         return next == null ? log.getLogEndOffset() : next.startOffset();
     }
 
-    private void sendBatches(SendScheduler.Lane lane, ByteBuffer batches) {
+    private void sendBatches(SendScheduler.Lane lane, ByteBuffer batches, List<AppendTime> appendTimes) {
         if (!batches.hasRemaining() || BatchHeader.getBaseOffset(batches, batches.position()) != cursorOffset) {
             coveredLogStartOffset = -1;
             session.getScheduler().enqueueRetry(this);
             return;
         }
-        cursorOffset = BatchHeader.findEndOffset(batches);
-        sendEntries(lane, List.of(), batches);
+        // R11: each run of equal stamps is one entry, so that the follower's records keep their age.
+        int position = batches.position();
+        for (AppendTime run : appendTimes) {
+            int runPosition = position;
+            while (position < batches.limit() && cursorOffset < run.endOffset()) {
+                cursorOffset = BatchHeader.getEndOffset(batches, position);
+                position += BatchHeader.getBatchSize(batches, position);
+            }
+            lane.sendData(createData(List.of(), batches.slice(runPosition, position - runPosition), run.timeMs()));
+        }
+        recordSentPosition();
         endTurn();
     }
 
@@ -227,15 +242,14 @@ final class Subscription {
         });
     }
 
-    private void sendEntries(SendScheduler.Lane lane, List<Integer> startedEpochs, ByteBuffer batches) {
-        lane.sendData(createData(startedEpochs, batches));
+    private void recordSentPosition() {
         sentSinceTick = true;
         session.recordSentPosition(this, new LogPosition(cursorEpoch, cursorOffset));
     }
 
-    private PartitionData createData(List<Integer> startedEpochs, ByteBuffer batches) {
+    private PartitionData createData(List<Integer> startedEpochs, ByteBuffer batches, long appendTimeMs) {
         sentHighWatermark = log.getHighWatermark();
         sentLogStartOffset = leader.getLogStartForFollower(cursorOffset);
-        return new PartitionData(handle, startedEpochs, batches, sentHighWatermark, sentLogStartOffset);
+        return new PartitionData(handle, startedEpochs, batches, sentHighWatermark, sentLogStartOffset, appendTimeMs);
     }
 }

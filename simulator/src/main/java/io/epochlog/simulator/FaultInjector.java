@@ -32,6 +32,7 @@ final class FaultInjector {
     private final RandomGenerator random;
     private final Topic topic;
     private final OperatorActions operator;
+    private final DeletionFaults deletionFaults;
     private final List<FaultKind> kinds;
     private final int meanGapMs;
     private final Map<Integer, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
@@ -43,6 +44,7 @@ final class FaultInjector {
 
     FaultInjector(SimulatedCluster cluster, Topic topic, List<FaultKind> kinds, ReplicaChecker checker) {
         operator = new OperatorActions(cluster, topic, checker);
+        deletionFaults = new DeletionFaults(cluster, topic, checker.getDeletionChecker());
         this.cluster = cluster;
         this.topic = topic;
         this.kinds = kinds;
@@ -81,6 +83,7 @@ final class FaultInjector {
     void repairAll() {
         active = false;
         operator.restoreThrottle();
+        network.clearCorruptionRates();
         network.unblockAllLinks();
         resetDelay();
         for (int nodeId : cluster.listNodeIds()) {
@@ -138,7 +141,19 @@ final class FaultInjector {
             }
             case LEADER_CHURN -> churnLeader(pickPartitionId(), random.nextInt(2, 5));
             case DIVERGING_TAILS -> createDivergingTails(pickPartitionId());
-            case CLOCK_JUMP -> node.shiftWallClock(random.nextLong(-100_000, 100_000));
+            case MESSAGE_CORRUPTION -> {
+                deletionFaults.corruptMessages(nodeId);
+                repairLater(network::clearCorruptionRates);
+            }
+            case CLOCK_JUMP -> deletionFaults.shiftClock(nodeId, random.nextLong(-100_000, 100_000));
+            case TEMPORARY_CLOCK_JUMP -> deletionFaults.shiftOneClockTemporarily();
+            case RETENTION_CHANGE -> {
+                int leaderId = findLeaderId(pickPartitionId());
+                if (leaderId >= 0 && random.nextBoolean()) {
+                    blockLinks(leaderId, cluster.listNodeIds(), true);
+                }
+                deletionFaults.changeRetention();
+            }
             case EMPTIED_DISK -> {
                 node.losePower();
                 node.getDisk().wipe();

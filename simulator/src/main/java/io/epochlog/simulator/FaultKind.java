@@ -21,7 +21,13 @@ enum FaultKind {
     LEADER_CHURN,
     /** H4, H15: two successive leaders die with tails that only some followers hold; a power loss may follow. */
     DIVERGING_TAILS,
+    /** Flips bits in the messages of one node. */
+    MESSAGE_CORRUPTION,
     CLOCK_JUMP,
+    /** One broker's clock is wrong by up to a day, for a while. */
+    TEMPORARY_CLOCK_JUMP,
+    /** Sets or removes the topic's retention limits, often while a leader cannot learn of it. */
+    RETENTION_CHANGE,
     EMPTIED_DISK,
     ROLLED_BACK_DISK,
     BIT_FLIP,

@@ -78,6 +78,7 @@ final class OperatorActions {
         }
         CommittedLog committed = checker.getCommittedLog(partitionId);
         long offset = random.nextLong(committed.getEndOffset() + 1);
+        checker.getDeletionChecker().recordDeletionRequest(partitionId, offset);
         DeleteRecordsRequestData request = new DeleteRecordsRequestData()
                 .setTimeoutMs(1_000)
                 .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()

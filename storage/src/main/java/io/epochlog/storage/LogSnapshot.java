@@ -12,4 +12,16 @@ import java.util.List;
  */
 public record LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState) {
     public static final LogSnapshot EMPTY = new LogSnapshot(0, List.of(), ByteBuffer.allocate(0));
+
+    /** Returns whether the components can belong to one log, which a snapshot from another node must be checked for. */
+    public boolean isWellFormed() {
+        EpochEntry previous = new EpochEntry(-1, 0);
+        for (EpochEntry entry : history) {
+            if (entry.epoch() <= previous.epoch() || entry.startOffset() < previous.startOffset()) {
+                return false;
+            }
+            previous = entry;
+        }
+        return previous.startOffset() <= offset && producerState.remaining() % ProducerBlocks.BLOCK_BYTES == 0;
+    }
 }

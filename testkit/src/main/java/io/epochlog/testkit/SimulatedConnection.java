@@ -3,6 +3,7 @@ package io.epochlog.testkit;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.MessageFraming;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
@@ -23,6 +24,7 @@ final class SimulatedConnection implements PeerConnection {
     private final SimulatedProcess process;
     private final int remoteNodeId;
     private final int protocolVersion;
+    private final MessageFraming framing;
     private final ArrayDeque<Segment> inFlight = new ArrayDeque<>();
     private @Nullable SimulatedConnection remoteEnd;
     private @Nullable PeerListener listener;
@@ -32,7 +34,8 @@ final class SimulatedConnection implements PeerConnection {
     private boolean blackholed;
     private boolean deliveryScheduled;
 
-    SimulatedConnection(Simulation simulation, SimulatedProcess process, int remoteNodeId) {
+    @SuppressWarnings("EnumOrdinal") // PeerService defines its ordinals as wire values.
+    SimulatedConnection(Simulation simulation, SimulatedProcess process, int remoteNodeId, PeerService service) {
         this.simulation = simulation;
         this.network = simulation.getNetwork();
         this.process = process;
@@ -40,6 +43,7 @@ final class SimulatedConnection implements PeerConnection {
         protocolVersion = Math.min(
                 process.getNode().getMaxProtocolVersion(),
                 simulation.getNode(remoteNodeId).getMaxProtocolVersion());
+        framing = new MessageFraming(protocolVersion, service.ordinal(), getLocalNodeId(), remoteNodeId);
     }
 
     @Override
@@ -57,9 +61,13 @@ final class SimulatedConnection implements PeerConnection {
         Invariants.checkState(
                 message.remaining() <= PeerNetwork.MAX_MESSAGE_BYTES, "messageBytes=%d", message.remaining());
         if (!closed && !endOfStreamQueued) {
-            enqueueSegment(ByteBuffer.allocate(message.remaining())
+            ByteBuffer header = framing.encodeHeader(message);
+            ByteBuffer frame = ByteBuffer.allocate(header.remaining() + message.remaining())
+                    .put(header)
                     .put(message.duplicate())
-                    .flip());
+                    .flip();
+            network.applyCorruption(getLocalNodeId(), remoteNodeId, frame);
+            enqueueSegment(frame);
         }
     }
 
@@ -204,7 +212,12 @@ final class SimulatedConnection implements PeerConnection {
         message.get(copy);
         network.recordDelivery(copy.length);
         try {
-            Objects.requireNonNull(listener).handleMessage(ByteBuffer.wrap(copy));
+            ByteBuffer frame = ByteBuffer.wrap(copy);
+            ByteBuffer content = framing.readMessage(frame);
+            if (content == null || frame.hasRemaining()) {
+                throw new MalformedDataException("the length in a frame of sizeBytes=" + copy.length + " is damaged");
+            }
+            Objects.requireNonNull(listener).handleMessage(content);
         } catch (MalformedDataException e) {
             notifyClose(CloseReason.CLOSED);
         }

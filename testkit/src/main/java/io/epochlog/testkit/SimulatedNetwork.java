@@ -5,9 +5,12 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -21,6 +24,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Map<Link, Double> corruptionRates = new HashMap<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
     private long bytesPerSecond = Long.MAX_VALUE;
@@ -74,6 +78,15 @@ public final class SimulatedNetwork {
         findConnections(firstId, secondId).forEach(SimulatedConnection::blackhole);
     }
 
+    /** Flips one bit in this fraction of the messages that {@code sourceId} sends to {@code targetId}. */
+    public void setCorruptionRate(int sourceId, int targetId, double rate) {
+        corruptionRates.put(new Link(sourceId, targetId), rate);
+    }
+
+    public void clearCorruptionRates() {
+        corruptionRates.clear();
+    }
+
     public long getDeliveredMessageCount() {
         return deliveredMessageCount;
     }
@@ -87,7 +100,7 @@ public final class SimulatedNetwork {
 
     PeerConnection connect(
             SimulatedProcess process, int targetId, Endpoint endpoint, PeerService service, PeerListener listener) {
-        SimulatedConnection client = new SimulatedConnection(simulation, process, targetId);
+        SimulatedConnection client = new SimulatedConnection(simulation, process, targetId, service);
         client.setListener(listener);
         connections.add(client);
         long deadlineMs = simulation.getNowMs() + CONNECT_TIMEOUT_MS;
@@ -109,6 +122,16 @@ public final class SimulatedNetwork {
 
     boolean isBlocked(int sourceId, int targetId) {
         return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sourceId, targetId));
+    }
+
+    void applyCorruption(int sourceId, int targetId, ByteBuffer frame) {
+        Double rate = corruptionRates.isEmpty() ? null : corruptionRates.get(new Link(sourceId, targetId));
+        if (rate != null && random.nextDouble() < rate) {
+            // Most bytes are in batches, which have their own CRC. The offsets follow them.
+            int distance = random.nextInt(random.nextBoolean() ? frame.limit() : Math.min(frame.limit(), 24));
+            int index = frame.limit() - 1 - distance;
+            frame.put(index, (byte) (frame.get(index) ^ (1 << random.nextInt(Byte.SIZE))));
+        }
     }
 
     long drawDelayNanos() {
@@ -140,7 +163,7 @@ public final class SimulatedNetwork {
             if (process == null) {
                 client.failHandshake(CloseReason.REFUSED);
             } else {
-                SimulatedConnection server = new SimulatedConnection(simulation, process, sourceId);
+                SimulatedConnection server = new SimulatedConnection(simulation, process, sourceId, service);
                 if (server.getProtocolVersion() == client.getProtocolVersion()) {
                     connections.add(server);
                     server.accept(client, service);

@@ -3,6 +3,7 @@ package io.epochlog.replication.protocol;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;
 
@@ -38,6 +39,11 @@ public sealed interface FollowerMessage {
             long probeSequence,
             boolean diskFull)
             implements FollowerMessage {}
+
+    /** R11: precedes a fetch, at most once a tick. */
+    @WireTag(90)
+    @Since(2)
+    record Clock(ClockReading reading) implements FollowerMessage {}
 
     /** The follower has left the handle's epoch; the highest that it knows is {@code knownEpoch}. */
     record Departure(int handle, int knownEpoch) {}

@@ -2,6 +2,7 @@ package io.epochlog.replication.protocol;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -45,10 +46,24 @@ public sealed interface LeaderMessage {
         }
     }
 
+    /** R11: precedes a response, at most once a tick. */
+    @WireTag(90)
+    @Since(2)
+    record Clock(ClockReading reading) implements LeaderMessage {}
+
     /** For each epoch of a lookup, in order: the leader's largest epoch that is not above it, and where that ends. */
     record EpochAnswer(int handle, List<LogPosition> epochEnds) {}
 
-    /** The continuation of a log: first history entries at its end, then batches of the last epoch. */
+    /**
+     * The continuation of a log: first history entries at its end, then batches of the last epoch.
+     *
+     * @param appendTimeMs the stamp that all the batches got from their leader (R11); 0 in protocol version 1
+     */
     record PartitionData(
-            int handle, List<Integer> startedEpochs, ByteBuffer batches, long highWatermark, long logStartOffset) {}
+            int handle,
+            List<Integer> startedEpochs,
+            ByteBuffer batches,
+            long highWatermark,
+            long logStartOffset,
+            @Since(2) long appendTimeMs) {}
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first bytes in each direction of a peer connection. The initiator offers a range of protocol versions; the acceptor
- * answers with the highest that both support as a range of one. Messages follow, each behind a four-byte length.
+ * answers with the highest that both support as a range of one. Messages follow, whose checksums also cover the
+ * handshake ({@link io.epochlog.runtime.network.MessageFraming}).
  */
 record Handshake(int minVersion, int maxVersion, int serviceIndex, int senderId, int receiverId) {
     static final int SIZE_BYTES = 18;

@@ -5,6 +5,7 @@ import io.epochlog.runtime.Timer;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.MessageFraming;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
@@ -53,6 +54,7 @@ final class PeerChannel implements PeerConnection {
     private final Runnable flushTask = this::flushMessages;
     private @Nullable Channel channel;
     private @Nullable PeerListener listener;
+    private @Nullable MessageFraming framing;
     private int remoteNodeId = -1;
     private int protocolVersion;
     private boolean established;
@@ -109,7 +111,8 @@ final class PeerChannel implements PeerConnection {
         writeBuffer(handshake.encode());
     }
 
-    void establish(int negotiatedVersion) {
+    void establish(int negotiatedVersion, MessageFraming messageFraming) {
+        framing = messageFraming;
         protocolVersion = negotiatedVersion;
         established = true;
         handshakeTimer.cancel();
@@ -151,8 +154,9 @@ final class PeerChannel implements PeerConnection {
             return;
         }
         Invariants.checkState(established, "an encoded message was sent before its version was negotiated");
-        ByteBuf frame = Objects.requireNonNull(channel).alloc().directBuffer(Integer.BYTES + length);
-        writeBuffer(frame.writeInt(length).writeBytes(message.duplicate()));
+        ByteBuffer header = Objects.requireNonNull(framing).encodeHeader(message);
+        ByteBuf frame = Objects.requireNonNull(channel).alloc().directBuffer(header.remaining() + length);
+        writeBuffer(frame.writeBytes(header).writeBytes(message.duplicate()));
     }
 
     @Override
@@ -239,17 +243,14 @@ final class PeerChannel implements PeerConnection {
         }
 
         private void deliverMessages(ByteBuf input) {
-            while (established && listener != null && input.readableBytes() >= Integer.BYTES) {
-                int length = input.getInt(input.readerIndex());
-                if (length < 0 || length > PeerNetwork.MAX_MESSAGE_BYTES) {
-                    throw new MalformedDataException("messageBytes=" + length + " is outside the limit");
-                }
-                if (input.readableBytes() < Integer.BYTES + length) {
+            ByteBuffer frames = input.nioBuffer();
+            while (framing != null && listener != null) {
+                ByteBuffer message = framing.readMessage(frames);
+                if (message == null) {
                     return;
                 }
-                ByteBuffer message = input.nioBuffer(input.readerIndex() + Integer.BYTES, length);
-                input.skipBytes(Integer.BYTES + length);
-                listener.handleMessage(message.slice());
+                input.skipBytes(input.readableBytes() - frames.remaining());
+                listener.handleMessage(message);
             }
         }
 

@@ -3,6 +3,7 @@ package io.epochlog.server.peer;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.MessageFraming;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
@@ -173,7 +174,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
         }
         connection.setRemoteNodeId(offer.senderId());
         connection.sendHandshake(answer);
-        connection.establish(answer.maxVersion());
+        establishConnection(connection, answer);
         connection.setListener(acceptor.apply(connection));
     }
 
@@ -185,6 +186,13 @@ public final class TcpPeerNetwork implements PeerNetwork {
                 || confirmed.serviceIndex() != offer.serviceIndex()) {
             throw new MalformedDataException("answer=" + answer + " does not match offer=" + offer);
         }
-        connection.establish(answer.maxVersion());
+        establishConnection(connection, answer);
+    }
+
+    private void establishConnection(PeerChannel connection, Handshake answer) {
+        connection.establish(
+                answer.maxVersion(),
+                new MessageFraming(
+                        answer.maxVersion(), answer.serviceIndex(), localNodeId, connection.getRemoteNodeId()));
     }
 }

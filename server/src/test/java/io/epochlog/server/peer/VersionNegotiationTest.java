@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.MessageFraming;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.network.ProtocolVersions;
@@ -31,7 +32,7 @@ class VersionNegotiationTest {
     private static final int LOCAL_ID = 1;
     private static final int LATER_ID = 2;
     private static final int CURRENT_VERSION = ProtocolVersions.SUPPORTED.max();
-    private static final byte[] FRAMED_MESSAGE = {0, 0, 0, 1, 42};
+    private static final byte[] MESSAGE = {42};
 
     private final LoopFixture fixture = new LoopFixture();
     private final IoLoop loop = fixture.startLoop(Transport.NIO);
@@ -108,9 +109,12 @@ class VersionNegotiationTest {
     private static void sendHandshakeAndMessage(Socket socket, int minVersion, int maxVersion) throws IOException {
         Handshake handshake =
                 new Handshake(minVersion, maxVersion, Handshake.getServiceIndex(PeerService.RAFT), LATER_ID, LOCAL_ID);
+        MessageFraming framing = new MessageFraming(minVersion, handshake.serviceIndex(), LATER_ID, LOCAL_ID);
         socket.getOutputStream()
-                .write(ByteBufUtil.getBytes(
-                        Unpooled.buffer().writeBytes(handshake.encode()).writeBytes(FRAMED_MESSAGE)));
+                .write(ByteBufUtil.getBytes(Unpooled.buffer()
+                        .writeBytes(handshake.encode())
+                        .writeBytes(framing.encodeHeader(ByteBuffer.wrap(MESSAGE)))
+                        .writeBytes(MESSAGE)));
     }
 
     private static Handshake readHandshake(Socket socket) throws IOException {

@@ -24,11 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** Inspects every replica after every step: checks P1 and P2 against the {@link CommittedLog}, and feeds the timeline. */
 public final class ReplicaChecker {
     private final SimulatedCluster cluster;
+    private final DeletionChecker deletionChecker;
     private final Map<PartitionId, ObservedPartition> partitions = new LinkedHashMap<>();
     private final Map<Integer, BrokerView> views = new HashMap<>();
 
     public ReplicaChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
+        deletionChecker = new DeletionChecker(cluster.getSimulation()::getNowMs);
         cluster.getSimulation().addStepHook(this::checkAllReplicas);
     }
 
@@ -36,7 +38,12 @@ public final class ReplicaChecker {
         return Objects.requireNonNull(partitions.get(partitionId)).committed;
     }
 
+    public DeletionChecker getDeletionChecker() {
+        return deletionChecker;
+    }
+
     public void checkAllReplicas() {
+        deletionChecker.recordImage(cluster.getImage());
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             if (!broker.node().isServing()) {
                 BrokerView lastView = views.remove(broker.getBrokerId());
@@ -180,6 +187,7 @@ public final class ReplicaChecker {
         private LogPosition end;
         private LogPosition durable = LogPosition.EMPTY;
         private long verifiedOffset;
+        private long checkedLogStartOffset;
 
         ObservedReplica(SimulatedBroker broker, PartitionLog log, ObservedPartition partition) {
             this.broker = broker;
@@ -196,6 +204,13 @@ public final class ReplicaChecker {
             LogPosition newEnd = log.getEndPosition();
             LogPosition newDurable = log.getDurablePosition();
             committed.recordLogStart(log.getLogStartOffset());
+            if (leader != null && newEnd.offset() > end.offset()) {
+                deletionChecker.recordAppends(log, end.offset());
+            }
+            if (log.getLogStartOffset() != checkedLogStartOffset) {
+                checkedLogStartOffset = log.getLogStartOffset();
+                deletionChecker.checkLogStart(name, log);
+            }
             // After a forced election, an epoch can commit at a high watermark that the leader had before.
             int commitEpoch = leader != null && leader.isEpochCommitted() ? leader.getEpoch() : -1;
             if (newEnd.equals(end)

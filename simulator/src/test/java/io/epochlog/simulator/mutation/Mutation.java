@@ -8,6 +8,7 @@ import java.util.List;
 /** One broken rule each. */
 @SuppressWarnings("ImmutableEnumChecker")
 enum Mutation {
+    R1_DAMAGED_MESSAGE_IS_APPLIED(Patch.overrideResult("runtime.network.MessageFraming#readMessage -> isIntact", true)),
     R2_RESTARTED_BROKER_STAYS_MEMBER(Patch.redirectCall(
             "controller.LeaderElections#reconcilePartition -> listCleanCandidates", "listCandidatesByBrokerId")),
     R3_POSITION_OMITS_EMPTY_EPOCHS(Patch.redirectCall(
@@ -41,6 +42,10 @@ enum Mutation {
     R8_FIRST_REPORT_WINS(Patch.overrideResult("controller.RecoveryElections#handleReport -> isDecidable", true)),
     R8_LONGEST_LOG_WINS(Patch.redirectCall("controller.RecoveryElections#selectHighest -> max", "selectLongest")),
     R8_LOST_DISK_STAYS_CREDIBLE(Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false)),
+    R11_EXPIRY_WITHOUT_CONFIRMATION(
+            Patch.redirectCall("replication.RetentionTask#runRound -> refreshMetadata", "confirmWithoutRequest")),
+    R11_AGE_BY_OWN_CLOCK(
+            Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
             Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
     DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(

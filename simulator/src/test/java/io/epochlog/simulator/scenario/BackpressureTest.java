@@ -6,6 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.replication.protocol.FollowerMessage;
+import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
@@ -129,8 +130,9 @@ final class BackpressureTest {
 
     private void withholdCredit() {
         scenario.getProxy(C)
-                .editRequests(message ->
-                        FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch fetch
+                .editRequests(
+                        message -> FollowerMessage.CODEC.decode(message.duplicate(), ProtocolVersions.SUPPORTED.max())
+                                        instanceof FollowerMessage.Fetch fetch
                                 ? FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
                                         fetch.departures(),
                                         fetch.lookups(),

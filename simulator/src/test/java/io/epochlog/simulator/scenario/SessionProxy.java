@@ -2,6 +2,7 @@ package io.epochlog.simulator.scenario;
 
 import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.LeaderMessage;
+import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
@@ -96,7 +97,8 @@ final class SessionProxy {
 
         @Override
         public void send(ByteBuffer message) {
-            if (FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch fetch) {
+            if (FollowerMessage.CODEC.decode(message.duplicate(), getProtocolVersion())
+                    instanceof FollowerMessage.Fetch fetch) {
                 fetch.lookups().forEach(lookup -> trace.add("lookup " + lookup.epochs()));
                 fetch.starts().forEach(start -> trace.add("fetch " + start.position()));
             }
@@ -114,7 +116,8 @@ final class SessionProxy {
             ByteBuffer copy =
                     ByteBuffer.allocate(message.remaining()).put(message).flip();
             boolean held = !heldResponses.isEmpty();
-            if (LeaderMessage.CODEC.decode(copy.duplicate()) instanceof LeaderMessage.Response response) {
+            if (LeaderMessage.CODEC.decode(copy.duplicate(), getProtocolVersion())
+                    instanceof LeaderMessage.Response response) {
                 response.answers().forEach(answer -> trace.add("answer " + answer.epochEnds()));
                 held |= holdConditions
                         .getOrDefault(getRemoteNodeId(), _ -> false)
@@ -134,8 +137,13 @@ final class SessionProxy {
         }
 
         void releaseResponses() {
-            while (!heldResponses.isEmpty()) {
-                follower.handleMessage(heldResponses.removeFirst());
+            try {
+                while (!heldResponses.isEmpty()) {
+                    follower.handleMessage(responseEditor.apply(heldResponses.removeFirst()));
+                }
+            } catch (MalformedDataException e) {
+                close();
+                follower.handleClose(CloseReason.CLOSED);
             }
         }
     }

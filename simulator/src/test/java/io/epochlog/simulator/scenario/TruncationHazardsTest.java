@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.replication.protocol.FollowerMessage;
+import io.epochlog.runtime.network.ProtocolVersions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -84,7 +85,8 @@ final class TruncationHazardsTest {
         LogPosition diverging = new LogPosition(2, 16);
         scenario.getProxy(B)
                 .editRequests(message ->
-                        FollowerMessage.CODEC.decode(message.duplicate()) instanceof FollowerMessage.Fetch
+                        FollowerMessage.CODEC.decode(message.duplicate(), ProtocolVersions.SUPPORTED.max())
+                                        instanceof FollowerMessage.Fetch
                                 ? FollowerMessage.CODEC.encode(new FollowerMessage.Fetch(
                                         List.of(),
                                         List.of(),

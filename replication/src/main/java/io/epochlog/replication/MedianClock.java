@@ -1,0 +1,122 @@
+package io.epochlog.replication;
+
+import io.epochlog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
+
+/**
+ * R11: the time by which a leader stamps and expires records. It is the median of the wall clocks of this broker's host
+ * and of the hosts that it replicates with, so that one wrong clock neither deletes records early nor keeps them. Of
+ * an even number of clocks it stamps by the higher middle one and expires by the lower, so that doubt only keeps
+ * records longer. Brokers on one host share a clock, and count once. Confined to the state thread.
+ */
+final class MedianClock {
+    /** Equal stamps form runs, which cost one replication entry and one WAL entry each. */
+    private static final long STAMP_RESOLUTION_MS = 100;
+
+    /** Covers the truncation to milliseconds of the readings that a sample combines. */
+    private static final long ROUNDING_ERROR_MS = 5;
+
+    /** Otherwise the wrong clock of a peer that has stopped would later form a majority with another wrong clock. */
+    private static final long SAMPLE_EXPIRY_MS = 2_000;
+
+    private final EventLoop loop;
+    private final int localBrokerId;
+    private final IntFunction<String> hostLookup;
+    private final Map<Integer, Sample> samplesByBrokerId = new HashMap<>();
+    private long lastPeerContactMs = Long.MIN_VALUE / 2;
+    private boolean ready;
+    private ClockOffset median;
+
+    /** {@code hostLookup} returns the name of a broker's host. */
+    MedianClock(EventLoop loop, int localBrokerId, IntFunction<String> hostLookup) {
+        this.loop = loop;
+        this.localBrokerId = localBrokerId;
+        this.hostLookup = hostLookup;
+        median = readLocalOffset();
+    }
+
+    /** Returns whether a peer has been heard. Appends wait for that, since a stamp from one clock can be too early. */
+    boolean isReady() {
+        return ready;
+    }
+
+    /** Returns the stamp for batches that are appended now, which is not before the true time. */
+    long getAppendTimeMs() {
+        long timeMs = loop.getMonotonicMs() + median.upperMs() + ROUNDING_ERROR_MS;
+        return Math.ceilDiv(timeMs, STAMP_RESOLUTION_MS) * STAMP_RESOLUTION_MS;
+    }
+
+    /** Returns a time that is not after the true time, or nothing while no peer confirms this broker's clock. */
+    OptionalLong findExpiryTimeMs() {
+        long nowMs = loop.getMonotonicMs();
+        return nowMs - lastPeerContactMs > SAMPLE_EXPIRY_MS
+                ? OptionalLong.empty()
+                : OptionalLong.of(nowMs + median.lowerMs() - ROUNDING_ERROR_MS);
+    }
+
+    /** Returns by how much this broker's clock is certainly ahead of the median, or if negative, behind it. */
+    long getLocalSkewMs() {
+        long localMs = readLocalOffset().lowerMs();
+        return localMs > median.upperMs() ? localMs - median.upperMs() : Math.min(0, localMs - median.lowerMs());
+    }
+
+    /** Notes the bounds of the peer's wall clock minus this broker's monotonic clock. */
+    void recordSample(int brokerId, long lowerOffsetMs, long upperOffsetMs) {
+        lastPeerContactMs = loop.getMonotonicMs();
+        ready = true;
+        Sample previous = samplesByBrokerId.put(
+                brokerId, new Sample(lastPeerContactMs, new ClockOffset(lowerOffsetMs, upperOffsetMs)));
+        if (previous == null || isExpired(previous)) {
+            updateMedian();
+        }
+    }
+
+    /** Protocol version 1 has no readings. Among such peers the local clock decides, or disks would fill in an upgrade. */
+    void recordPeerWithoutReadings() {
+        lastPeerContactMs = loop.getMonotonicMs();
+        ready = true;
+    }
+
+    /** Runs on each tick, so that an append only reads the result. */
+    void updateMedian() {
+        samplesByBrokerId.values().removeIf(this::isExpired);
+        Map<String, List<ClockOffset>> offsetsByHost = new HashMap<>();
+        offsetsByHost.put(hostLookup.apply(localBrokerId), new ArrayList<>(List.of(readLocalOffset())));
+        samplesByBrokerId.forEach((brokerId, sample) -> offsetsByHost
+                .computeIfAbsent(hostLookup.apply(brokerId), _ -> new ArrayList<>())
+                .add(sample.offset()));
+        median = computeMedian(
+                offsetsByHost.values().stream().map(MedianClock::computeMedian).toList());
+    }
+
+    /** Samples age only while some peer is heard, so an isolated leader never stamps by its own clock alone. */
+    private boolean isExpired(Sample sample) {
+        return lastPeerContactMs - sample.arrivalMs() > SAMPLE_EXPIRY_MS;
+    }
+
+    private ClockOffset readLocalOffset() {
+        // The thread can be suspended between two readings, so the wall clock is read between two monotonic ones.
+        long beforeMs = loop.getMonotonicMs();
+        long wallClockMs = loop.getWallClockMs();
+        return new ClockOffset(wallClockMs - loop.getMonotonicMs(), wallClockMs - beforeMs);
+    }
+
+    private static ClockOffset computeMedian(Collection<ClockOffset> offsets) {
+        long[] lowerBounds =
+                offsets.stream().mapToLong(ClockOffset::lowerMs).sorted().toArray();
+        long[] upperBounds =
+                offsets.stream().mapToLong(ClockOffset::upperMs).sorted().toArray();
+        return new ClockOffset(lowerBounds[(offsets.size() - 1) / 2], upperBounds[offsets.size() / 2]);
+    }
+
+    /** The bounds of a wall clock minus this broker's monotonic clock. */
+    private record ClockOffset(long lowerMs, long upperMs) {}
+
+    private record Sample(long arrivalMs, ClockOffset offset) {}
+}

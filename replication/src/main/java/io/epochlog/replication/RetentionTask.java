@@ -1,0 +1,80 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.TopicConfig;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * R11: expires the records of a broker's leaders. A broker that was cut off or paused has outdated settings, and its
+ * followers would copy its deletion. So each round first finds what is due, then has the controller confirm the
+ * metadata, with one request for all partitions, and only then deletes. Confined to the state thread.
+ */
+final class RetentionTask {
+    private final ReplicationContext context;
+    private final MetadataRefresher refresher;
+    private final Set<Leader> leaders = new LinkedHashSet<>();
+    private boolean confirming;
+
+    RetentionTask(ReplicationContext context, MetadataRefresher refresher) {
+        this.context = context;
+        this.refresher = refresher;
+    }
+
+    /** Sets whether the leader's topic has a retention limit. Other leaders cost nothing. */
+    void setEnabled(Leader leader, boolean enabled) {
+        if (enabled) {
+            leaders.add(leader);
+        } else {
+            leaders.remove(leader);
+        }
+    }
+
+    void runRound() {
+        if (confirming) {
+            return;
+        }
+        List<Expiry> expiries = listDueExpiries();
+        if (!expiries.isEmpty()) {
+            confirming = true;
+            refresher.refreshMetadata(confirmed -> {
+                confirming = false;
+                if (confirmed) {
+                    expiries.forEach(RetentionTask::applyExpiry);
+                }
+            });
+        }
+    }
+
+    private List<Expiry> listDueExpiries() {
+        OptionalLong nowMs = context.medianClock().findExpiryTimeMs();
+        List<Expiry> expiries = new ArrayList<>();
+        for (Leader leader : leaders) {
+            if (leader.isEpochCommitted()) {
+                TopicConfig config = leader.getConfig();
+                long retentionMs = nowMs.isPresent() ? config.getRetentionMs() : -1;
+                long offset =
+                        leader.getLog().findRetentionOffset(nowMs.orElse(0), retentionMs, config.getRetentionBytes());
+                if (offset > leader.getLog().getLogStartOffset()) {
+                    expiries.add(new Expiry(leader, config, offset));
+                }
+            }
+        }
+        return expiries;
+    }
+
+    /**
+     * Deletion evidence: the image holds everything that was committed before the records were found due, and still has
+     * the same settings and this leader's epoch; a leader whose epoch has ended ignores the call.
+     */
+    private static void applyExpiry(Expiry expiry) {
+        if (expiry.leader().getConfig().equals(expiry.config())) {
+            expiry.leader().advanceLogStart(expiry.offset());
+        }
+    }
+
+    /** The records below {@code offset} were due under {@code config}. */
+    private record Expiry(Leader leader, TopicConfig config, long offset) {}
+}

@@ -1,0 +1,71 @@
+package io.epochlog.simulator;
+
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.check.DeletionChecker;
+import io.epochlog.testkit.Simulation;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** The faults that can make a broker delete records that are not due: wrong clocks, outdated settings and bit errors. */
+final class DeletionFaults {
+    private static final int MAX_DURATION_MS = 3_000;
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final Topic topic;
+    private final DeletionChecker checker;
+    private final int wrongClockBrokerId;
+
+    DeletionFaults(SimulatedCluster cluster, Topic topic, DeletionChecker checker) {
+        this.cluster = cluster;
+        this.topic = topic;
+        this.checker = checker;
+        simulation = cluster.getSimulation();
+        random = simulation.getRandom();
+        wrongClockBrokerId = pickBrokerId();
+    }
+
+    void shiftClock(int nodeId, long deltaMs) {
+        simulation.getNode(nodeId).shiftWallClock(deltaMs);
+        if (cluster.getBrokerIds().contains(nodeId)) {
+            checker.recordWrongClock(nodeId);
+        }
+    }
+
+    /** Always hits the same broker, so that the run stays within what R11 tolerates. */
+    void shiftOneClockTemporarily() {
+        long deltaMs = (random.nextBoolean() ? 1 : -1)
+                * (random.nextBoolean() ? TimeUnit.DAYS.toMillis(1) : random.nextInt(MAX_DURATION_MS));
+        cluster.getTimeline().recordEvent(null, "clock of broker=" + wrongClockBrokerId + " deltaMs=" + deltaMs);
+        shiftClock(wrongClockBrokerId, deltaMs);
+        simulation.scheduleMs(random.nextInt(MAX_DURATION_MS), () -> shiftClock(wrongClockBrokerId, -deltaMs));
+    }
+
+    void changeRetention() {
+        int choice = random.nextInt(4);
+        ControllerRequest request = new ControllerRequest.AlterTopicSettings(
+                topic.id(),
+                new TreeMap<>(Map.of(
+                        "retention.ms", String.valueOf(choice == 0 ? random.nextInt(500, 3_000) : -1),
+                        "retention.bytes", String.valueOf(choice == 1 ? random.nextInt(2_000, 20_000) : -1))),
+                List.of(),
+                false);
+        cluster.sendRequest(
+                pickBrokerId(), request, reply -> cluster.getTimeline().recordEvent(null, request + ": " + reply));
+    }
+
+    /** Flips bits in what the node sends to every other node. */
+    void corruptMessages(int nodeId) {
+        double rate = random.nextDouble(0.005, 0.2);
+        cluster.listNodeIds().forEach(peerId -> simulation.getNetwork().setCorruptionRate(nodeId, peerId, rate));
+    }
+
+    private int pickBrokerId() {
+        return cluster.getBrokerIds().get(random.nextInt(cluster.getBrokerIds().size()));
+    }
+}

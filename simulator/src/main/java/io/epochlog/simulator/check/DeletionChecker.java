@@ -1,0 +1,145 @@
+package io.epochlog.simulator.check;
+
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Checks that no log start passes a record unless an operator asked for that, or the record was due, by the true time,
+ * under the settings that were committed at that moment (P1, R11). It uses none of the product's stamps or sizes.
+ */
+public final class DeletionChecker {
+    private final LongSupplier trueTimeMs;
+
+    /** For each topic, the settings that it has had, and the last time at which each was the committed one. */
+    private final Map<UUID, Map<TopicConfig, Long>> settingsEndTimes = new HashMap<>();
+
+    private final Map<PartitionId, ObservedLog> logs = new HashMap<>();
+    private final Set<Integer> brokerIdsWithWrongClock = new HashSet<>();
+    private long metadataIndex = -1;
+
+    DeletionChecker(LongSupplier trueTimeMs) {
+        this.trueTimeMs = trueTimeMs;
+    }
+
+    /** Notes that an operator has asked, successfully or not, to delete the records below {@code offset}. */
+    public void recordDeletionRequest(PartitionId partitionId, long offset) {
+        ObservedLog observed = getLog(partitionId);
+        observed.requestedOffset = Math.max(observed.requestedOffset, offset);
+    }
+
+    /** R11 tolerates one wrong clock, so ages are not checked in a run with more. */
+    public void recordWrongClock(int brokerId) {
+        brokerIdsWithWrongClock.add(brokerId);
+    }
+
+    void recordImage(MetadataImage image) {
+        if (image.getIndex() <= metadataIndex) {
+            return;
+        }
+        metadataIndex = image.getIndex();
+        for (Topic topic : image.getTopics()) {
+            if (!topic.isInternal()) {
+                Map<TopicConfig, Long> endTimes = settingsEndTimes.computeIfAbsent(topic.id(), _ -> new HashMap<>());
+                endTimes.replaceAll((_, endMs) -> Math.min(endMs, trueTimeMs.getAsLong()));
+                endTimes.put(topic.config(), Long.MAX_VALUE);
+            }
+        }
+    }
+
+    /** Notes the batches from {@code offset} on, which a leader has just appended. */
+    void recordAppends(PartitionLog log, long offset) {
+        long readOffset = Math.max(offset, log.getLogStartOffset());
+        ByteBuffer batches = readOffset < log.getLogEndOffset()
+                ? log.readCached(readOffset, log.getLogEndOffset(), Integer.MAX_VALUE)
+                : null;
+        if (batches == null) {
+            return;
+        }
+        for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
+            getLog(log.getPartitionId())
+                    .getBatches(batch.partitionLeaderEpoch())
+                    .putIfAbsent(
+                            batch.baseOffset(),
+                            new Batch(
+                                    batch.nextOffset(),
+                                    batch.iterator().hasNext(),
+                                    batch.sizeInBytes(),
+                                    trueTimeMs.getAsLong()));
+        }
+    }
+
+    void checkLogStart(String source, PartitionLog log) {
+        long startOffset = log.getLogStartOffset();
+        ObservedLog observed = getLog(log.getPartitionId());
+        Map<TopicConfig, Long> endTimes =
+                settingsEndTimes.get(log.getPartitionId().topicId());
+        Map.Entry<Long, Batch> lastDeleted = observed.getBatches(
+                        log.getEpochHistory().findEpochAt(startOffset - 1))
+                .lowerEntry(startOffset);
+        if (endTimes == null || lastDeleted == null || startOffset <= observed.requestedOffset) {
+            return;
+        }
+        Batch batch = lastDeleted.getValue();
+        if (batch.hasRecords()
+                && endTimes.entrySet().stream()
+                        .noneMatch(settings -> isDue(
+                                observed,
+                                batch,
+                                settings.getKey(),
+                                Math.min(settings.getValue(), trueTimeMs.getAsLong())))) {
+            throw new PromiseViolation(
+                    "P1",
+                    log.getPartitionId(),
+                    source + " deleted the records below offset=" + startOffset + ", but " + batch
+                            + " was never due under settingsEndTimes=" + endTimes);
+        }
+    }
+
+    private boolean isDue(ObservedLog observed, Batch batch, TopicConfig config, long timeMs) {
+        long ageMs = timeMs - batch.appendTimeMs();
+        if (ageMs < 0) {
+            return false;
+        }
+        if (config.getRetentionMs() >= 0 && (ageMs >= config.getRetentionMs() || brokerIdsWithWrongClock.size() > 1)) {
+            return true;
+        }
+        // A leader counts its uncommitted tail, so the tails of all epochs count here.
+        long laterBytes = observed.batchesByEpoch.values().stream()
+                .flatMap(batches -> batches.tailMap(batch.endOffset()).values().stream())
+                .filter(later -> later.appendTimeMs() <= timeMs)
+                .mapToLong(Batch::sizeBytes)
+                .sum();
+        return config.getRetentionBytes() >= 0 && laterBytes >= config.getRetentionBytes();
+    }
+
+    private ObservedLog getLog(PartitionId partitionId) {
+        return logs.computeIfAbsent(partitionId, _ -> new ObservedLog());
+    }
+
+    private record Batch(long endOffset, boolean hasRecords, int sizeBytes, long appendTimeMs) {}
+
+    private static final class ObservedLog {
+        final Map<Integer, NavigableMap<Long, Batch>> batchesByEpoch = new HashMap<>();
+        long requestedOffset;
+
+        /** Returns the batches of {@code epoch}, by base offset. */
+        NavigableMap<Long, Batch> getBatches(int epoch) {
+            return batchesByEpoch.computeIfAbsent(epoch, _ -> new TreeMap<>());
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.storage.AppendTime;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R11: records expire by the committed settings and the true time. Broker A leads at first. */
+final class RetentionHazardsTest {
+    private static final long RETENTION_MS = 20_000;
+    private static final long DAY_MS = 86_400_000;
+
+    private final ClusterScenario scenario = new ClusterScenario();
+
+    /** After the longer delay, the records become due while the leader still has its followers' clocks. */
+    @ParameterizedTest(name = "isolationDelayMs={0}")
+    @ValueSource(longs = {0, RETENTION_MS - 300})
+    void isolatedLeaderDoesNotExpireByOutdatedSettings(long isolationDelayMs) {
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(isolationDelayMs);
+        scenario.partitionNode(A, scenario.cluster.listNodeIds());
+        setRetention(B, -1);
+
+        scenario.runForMs(RETENTION_MS + 2_000);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.runForMs(5_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+    }
+
+    @Test
+    void pausedLeaderDoesNotExpireByOutdatedSettings() {
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        scenario.getNode(A).pause();
+        setRetention(B, -1);
+
+        scenario.runForMs(RETENTION_MS + 2_000);
+        scenario.getNode(A).resume();
+        scenario.runForMs(5_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+    }
+
+    @Test
+    void nothingExpiresUntilAControllerConfirmsTheSettings() {
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                nodeId -> scenario.getNode(nodeId).kill());
+        scenario.runForMs(RETENTION_MS + 5_000);
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+
+        SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
+        scenario.runForMs(8_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    @ParameterizedTest(name = "brokerId={0} dayCount={1} wrongAtAppend={2}")
+    @CsvSource({"0,1,false", "0,-1,false", "0,1,true", "0,-1,true", "1,1,false", "1,-1,false", "1,1,true", "1,-1,true"})
+    void oneWrongClockOfThreeChangesNoAge(int brokerId, int dayCount, boolean wrongAtAppend) {
+        setRetention(A, RETENTION_MS);
+        scenario.getNode(brokerId).shiftWallClock(wrongAtAppend ? dayCount * DAY_MS : 0);
+        scenario.runForMs(1_000);
+        scenario.commitRecords(A, 10);
+        scenario.getNode(brokerId).shiftWallClock((wrongAtAppend ? -dayCount : dayCount) * DAY_MS);
+
+        assertExpiryAfterRetention(A, B, C);
+    }
+
+    @ParameterizedTest(name = "brokerId={0}")
+    @ValueSource(ints = {A, B})
+    void oneWrongClockOfTwoDeletesNothingEarly(int brokerId) {
+        setRetention(A, RETENTION_MS);
+        // The last reading of the stopped broker must not form a majority with the next wrong clock.
+        scenario.getNode(C).shiftWallClock(DAY_MS);
+        scenario.runForMs(1_000);
+        scenario.getNode(C).kill();
+        scenario.getNode(brokerId).shiftWallClock(-DAY_MS);
+        scenario.runForMs(4_000);
+        scenario.commitRecords(A, 10);
+        scenario.getNode(brokerId).shiftWallClock(2 * DAY_MS);
+
+        assertExpiryAfterRetention(A, B);
+    }
+
+    @Test
+    void rebuiltReplicaKeepsTheLeadersStamps() {
+        for (int batchCount = 0; batchCount < 200; batchCount++) {
+            scenario.commitRecords(A, 10);
+            scenario.runForMs(70);
+        }
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.runForMs(5_000);
+        assertThat(scenario.getLog(A).readCached(0, 10, 0))
+                .as("the leader's first batch in memory")
+                .isNull();
+
+        scenario.startBrokers(C);
+        scenario.awaitLog("1:[0,2000)", A, B, C);
+
+        assertThat(readStamps(C).getLast()).isEqualTo(readStamps(A).getLast());
+    }
+
+    @Test
+    void followerThatMissedAnExpiryAppliesItAfterRetentionIsTurnedOff() {
+        scenario.commitRecords(A, 10);
+        scenario.getNode(C).kill();
+        setRetention(A, 1_000);
+        scenario.waitUntil(() -> scenario.getLog(A).getLogStartOffset() == 10);
+        setRetention(A, -1);
+
+        scenario.startBrokers(C);
+        scenario.runForMs(2_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    private void assertExpiryAfterRetention(Integer... brokerIds) {
+        scenario.runForMs(RETENTION_MS - 100);
+        assertThat(listLogStarts(brokerIds)).containsOnly(0L);
+        scenario.runForMs(2_000);
+        assertThat(listLogStarts(brokerIds)).containsOnly(10L);
+    }
+
+    private void setRetention(int brokerId, long retentionMs) {
+        ControllerRequest request = new ControllerRequest.AlterTopicSettings(
+                Scenario.TOPIC_ID, Map.of("retention.ms", String.valueOf(retentionMs)), List.of(), false);
+        assertThat(scenario.callController(brokerId, request)).isInstanceOf(ControllerReply.Success.class);
+    }
+
+    private List<Long> listLogStarts(Integer... brokerIds) {
+        return Stream.of(brokerIds)
+                .map(brokerId -> scenario.getLog(brokerId).getLogStartOffset())
+                .toList();
+    }
+
+    /** Returns the stamp of each offset. */
+    private List<Long> readStamps(int brokerId) {
+        PartitionLog log = scenario.getLog(brokerId);
+        List<Long> stamps = new ArrayList<>();
+        while (stamps.size() < log.getLogEndOffset()) {
+            List<ReadResult> results = new ArrayList<>();
+            log.read(stamps.size(), log.getLogEndOffset(), 1 << 20, ReadPriority.CONSUMER, results::add);
+            scenario.waitUntil(() -> !results.isEmpty());
+            for (AppendTime run : ((ReadResult.Batches) results.getFirst()).appendTimes()) {
+                while (stamps.size() < run.endOffset()) {
+                    stamps.add(run.timeMs());
+                }
+            }
+        }
+        return stamps;
+    }
+}
