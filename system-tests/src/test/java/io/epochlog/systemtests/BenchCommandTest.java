@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,10 +44,12 @@ class BenchCommandTest {
         assertThat(report.at("/verification/delivered_count").asLong()).isEqualTo(3 * acknowledgedCount);
         assertThat(report.at("/faults/0/description").asText()).isEqualTo("restart broker 0");
         assertThat(report.at("/brokers/cpu_micros_per_message").asDouble()).isPositive();
-        assertThat(CLUSTER.runCommand("topic", "list").assertSuccess().output()).doesNotContain("bench-");
+        assertThat(CLUSTER.runCommandInJvm("topic", "list").assertSuccess().output())
+                .doesNotContain("bench-");
     }
 
     @Test
+    @Tag("long")
     void foreignRecordFailsTheRun() throws Exception {
         Map<String, Object> properties = Map.of("bootstrap.servers", CLUSTER.getBootstrapServers());
         try (TestProcess bench = createBench("--set", "group_protocol=classic").start();
@@ -66,6 +69,7 @@ class BenchCommandTest {
     }
 
     @Test
+    @Tag("long")
     void shardsMergeIntoOneVerifiedRun(@TempDir Path directory) {
         String startTime = Long.toString(Instant.now().getEpochSecond() + SHARD_START_DELAY_SECONDS);
         String firstFile = directory.resolve("0.result").toString();
@@ -81,7 +85,8 @@ class BenchCommandTest {
         long acknowledgedCount = report.at("/verification/acknowledged_count").asLong();
         assertThat(acknowledgedCount).isGreaterThan(6000);
         assertThat(report.at("/verification/delivered_count").asLong()).isEqualTo(2 * acknowledgedCount);
-        assertThat(CLUSTER.runCommand("topic", "list").assertSuccess().output()).doesNotContain("bench-");
+        assertThat(CLUSTER.runCommandInJvm("topic", "list").assertSuccess().output())
+                .doesNotContain("bench-");
     }
 
     private static TestProcess startShard(String shard, String startTime, String resultFile) {

@@ -16,11 +16,14 @@ import io.epochlog.systemtests.fixture.StockClients;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broker fails under the main job's traffic pattern, scaled down to fit two cores. */
+@Tag("long")
+@Tag("timed")
 class BrokerFailureTest {
     private static final Map<String, String> SCALED_DOWN = Map.of(
             "topics", "3",

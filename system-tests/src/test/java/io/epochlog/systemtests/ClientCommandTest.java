@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,6 +138,7 @@ class ClientCommandTest {
     }
 
     @Test
+    @Tag("long")
     void resetOffsetsPreviewsUnlessExecutedAndRefusesActiveGroup() throws Exception {
         String topic = clients.createTopic("reset", 1);
         TopicPartition partition = new TopicPartition(topic, 0);

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,6 +48,7 @@ class ClusterCommandTest {
     }
 
     @Test
+    @Tag("long")
     void detachedClusterFollowsItsLifecycle() throws Exception {
         runClusterCommand("start", "--detach", "--base-port", basePort).assertSuccess();
         JsonNode manifest = readManifest();
@@ -97,6 +99,7 @@ class ClusterCommandTest {
     }
 
     @Test
+    @Tag("long")
     void failedStartNamesItsCauseAndLeavesNoProcess() throws Exception {
         int kafkaPort = ports.getBasePort() + 1;
         try (ServerSocket _ = new ServerSocket(kafkaPort, 1, InetAddress.getLoopbackAddress())) {

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -48,12 +49,14 @@ class ClusterRestartTest {
     }
 
     @Test
+    @Tag("long")
     void stoppingEveryProcessKeepsRecordsAndCommittedOffsets() throws Exception {
         checkRestart(cluster::stopCluster);
     }
 
     /** After the last iteration, every replica of the first records is a rebuilt one. */
     @Test
+    @Tag("long")
     void emptiedBrokersAreRebuiltFromTheirPeers() throws Exception {
         produceAndConsume(2_000);
         for (NodeSpec broker : cluster.getBrokers()) {
@@ -67,6 +70,7 @@ class ClusterRestartTest {
     }
 
     @Test
+    @Tag("long")
     void producerContinuesItsSequenceAcrossKillOfEveryProcess() throws Exception {
         List<Future<RecordMetadata>> results = new ArrayList<>();
         Map<String, Object> settings = Map.of("delivery.timeout.ms", 300_000, "max.block.ms", 300_000);

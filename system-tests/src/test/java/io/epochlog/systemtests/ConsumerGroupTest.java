@@ -26,6 +26,7 @@ import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,7 @@ class ConsumerGroupTest {
     }
 
     @Test
+    @Tag("long")
     void compactedOffsetsSurviveEmptiedCoordinatorAndRestart() throws Exception {
         String groupId = "compaction";
         String topic = clients.createTopic(groupId, 51);
@@ -131,6 +133,7 @@ class ConsumerGroupTest {
     }
 
     @Test
+    @Tag("long")
     void regularExpressionSubscribesToLaterTopic() throws Exception {
         List<LogRecord> firstRecords = clients.produceRecords(clients.createTopic("pattern-first", 2), 20);
         try (KafkaConsumer<String, String> consumer = createMember("pattern", "consumer")) {

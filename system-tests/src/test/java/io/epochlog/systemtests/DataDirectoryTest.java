@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,7 @@ class DataDirectoryTest {
     }
 
     @Test
+    @Tag("long")
     void refusesDirectoryOfAnotherCluster() throws Exception {
         int controllerId = ClusterSpec.FIRST_CONTROLLER_ID;
         try (TemporaryCluster other = TemporaryCluster.start(temporaryDirectory, ClusterSpec.DEFAULTS)) {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +40,7 @@ class DistributionTest {
     }
 
     @Test
+    @Tag("long")
     void demoPassesAndCleansUp() {
         CommandResult result =
                 createCommand("demo", "--temporary-directory", "demo").run().assertSuccess();
@@ -47,6 +49,7 @@ class DistributionTest {
     }
 
     @Test
+    @Tag("long")
     void terminatedDemoCleansUp() {
         try (TestProcess demo =
                 createCommand("demo", "--temporary-directory", "demo").start()) {
@@ -65,6 +68,7 @@ class DistributionTest {
     }
 
     @Test
+    @Tag("long")
     void nodesExitWithKilledDemo() {
         try (TestProcess demo =
                 createCommand("demo", "--temporary-directory", "demo").start()) {

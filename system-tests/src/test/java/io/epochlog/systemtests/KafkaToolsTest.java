@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ class KafkaToolsTest {
     private final StockClients clients = FIXTURE.getClients();
 
     @Test
+    @Tag("long")
     void administersTopicsAndSettings() {
         runTool("TopicCommand", "--create --topic settings --partitions 2 --config retention.ms=60000");
         runTool("TopicCommand", "--alter --topic settings --partitions 5");
@@ -57,6 +59,7 @@ class KafkaToolsTest {
     }
 
     @Test
+    @Tag("long")
     void runsPerformanceTestsAndResetsOffsets() throws Exception {
         clients.createTopic("perf", 1);
         assertThat(runTool("ProducerPerformance", "--topic perf --num-records 2000 --record-size 100 --throughput -1"))
@@ -93,7 +96,7 @@ class KafkaToolsTest {
         runTool(REASSIGN, "--execute --additional --throttle 5000000" + plan);
         waitForOutput(REASSIGN, "--verify" + plan, "Clearing broker-level throttles");
 
-        assertThat(FIXTURE.runCommand("reassignment", "status").output())
+        assertThat(FIXTURE.runCommandInJvm("reassignment", "status").output())
                 .contains("No partition is moving", "50.0 MiB/s");
         assertThat(runTool("LeaderElectionCommand", "--election-type preferred --topic moved --partition 0"))
                 .containsPattern("Successfully completed|already elected");
@@ -102,6 +105,7 @@ class KafkaToolsTest {
     }
 
     @Test
+    @Tag("long")
     void executesItsOwnRollbackPlan() throws Exception {
         runTool("TopicCommand", "--create --topic reverted --replica-assignment 0:1:2");
         String plan = " --reassignment-json-file "

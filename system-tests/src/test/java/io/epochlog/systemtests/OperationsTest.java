@@ -20,11 +20,13 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator changes the cluster while a producer and a consumer run, and every record is verified. */
+@Tag("long")
 class OperationsTest {
     private static final String TOPIC = "events";
 
@@ -50,11 +52,13 @@ class OperationsTest {
 
     @Test
     void drainsAndRestartsBrokersAndReplacesControllers() throws Exception {
-        assertThat(fixture.runCommand("broker", "drain", "0").assertSuccess().output())
+        assertThat(fixture.runCommandInJvm("broker", "drain", "0")
+                        .assertSuccess()
+                        .output())
                 .contains("leads no partition");
         assertThat(describePartitions())
                 .allMatch(partition -> partition.leader().id() != 0);
-        fixture.runCommand("broker", "drain", "7").assertFailure("brokerId=7 is not registered");
+        fixture.runCommandInJvm("broker", "drain", "7").assertFailure("brokerId=7 is not registered");
 
         for (int brokerId : List.of(0, 1)) {
             cluster.stopNode(brokerId);
@@ -70,11 +74,11 @@ class OperationsTest {
         // From here on, every metadata change needs the replacement.
         cluster.killNode(1001);
         fixture.allowStoppedNodes();
-        fixture.runCommand("topic", "alter", TOPIC, "--partitions", "3", "--config", "retention.bytes=1")
+        fixture.runCommandInJvm("topic", "alter", TOPIC, "--partitions", "3", "--config", "retention.bytes=1")
                 .assertFailure("partitionCount=3");
-        fixture.runCommand("topic", "alter", TOPIC, "--partitions", "15", "--config", "retention.ms=86400000")
+        fixture.runCommandInJvm("topic", "alter", TOPIC, "--partitions", "15", "--config", "retention.ms=86400000")
                 .assertSuccess();
-        JsonNode settings = fixture.runCommand("topic", "describe", TOPIC, "--json")
+        JsonNode settings = fixture.runCommandInJvm("topic", "describe", TOPIC, "--json")
                 .assertSuccess()
                 .parseJson()
                 .get("settings");
@@ -98,20 +102,22 @@ class OperationsTest {
                         cluster.getDirectory().root().toString())
                 .run()
                 .assertSuccess();
-        assertThat(fixture.runCommand("cluster", "rebalance").assertSuccess().output())
+        assertThat(fixture.runCommandInJvm("cluster", "rebalance")
+                        .assertSuccess()
+                        .output())
                 .contains("The plan changes");
         assertThat(countReplicas(3)).isZero();
 
-        fixture.runCommand("cluster", "rebalance", "--execute", "--no-wait", "--throttle", "1KiB")
+        fixture.runCommandInJvm("cluster", "rebalance", "--execute", "--no-wait", "--throttle", "1KiB")
                 .assertSuccess();
         load.waitForProgress();
-        JsonNode status = fixture.runCommand("reassignment", "status", "--json")
+        JsonNode status = fixture.runCommandInJvm("reassignment", "status", "--json")
                 .assertSuccess()
                 .parseJson();
         assertThat(status.get("remaining_bytes").asLong()).isGreaterThan(1 << 20);
-        fixture.runCommand("cluster", "rebalance").assertFailure("is moving");
-        fixture.runCommand("reassignment", "cancel").assertSuccess();
-        fixture.runCommand("reassignment", "status", "--wait").assertSuccess();
+        fixture.runCommandInJvm("cluster", "rebalance").assertFailure("is moving");
+        fixture.runCommandInJvm("reassignment", "cancel").assertSuccess();
+        fixture.runCommandInJvm("reassignment", "status", "--wait").assertSuccess();
         assertThat(admin.describeTopics(List.of("archive"))
                         .allTopicNames()
                         .get()
@@ -119,22 +125,25 @@ class OperationsTest {
                         .partitions())
                 .anyMatch(partition -> partition.replicas().stream().noneMatch(node -> node.id() == 3));
 
-        fixture.runCommand("cluster", "rebalance", "--execute", "--no-wait").assertSuccess();
-        fixture.runCommand("reassignment", "throttle", "20MiB").assertSuccess();
-        fixture.runCommand("reassignment", "status", "--wait").assertSuccess();
+        fixture.runCommandInJvm("cluster", "rebalance", "--execute", "--no-wait")
+                .assertSuccess();
+        fixture.runCommandInJvm("reassignment", "throttle", "20MiB").assertSuccess();
+        fixture.runCommandInJvm("reassignment", "status", "--wait").assertSuccess();
         assertThat(countReplicas(3)).isPositive();
-        assertThat(fixture.runCommand("cluster", "rebalance").assertSuccess().output())
+        assertThat(fixture.runCommandInJvm("cluster", "rebalance")
+                        .assertSuccess()
+                        .output())
                 .contains("No move would improve");
 
-        assertThat(fixture.runCommand("broker", "decommission", "0")
+        assertThat(fixture.runCommandInJvm("broker", "decommission", "0")
                         .assertSuccess()
                         .output())
                 .contains("has no replicas");
         assertThat(countReplicas(0)).isZero();
-        fixture.runCommand("broker", "decommission", "1").assertFailure("replicationFactor=3");
+        fixture.runCommandInJvm("broker", "decommission", "1").assertFailure("replicationFactor=3");
         cluster.stopNode(0);
         fixture.allowStoppedNodes();
-        waitUntil(() -> fixture.runCommand("broker", "list", "--json")
+        waitUntil(() -> fixture.runCommandInJvm("broker", "list", "--json")
                         .assertSuccess()
                         .parseJson()
                         .size()
@@ -142,7 +151,7 @@ class OperationsTest {
 
         load.verifyRecords();
         assertThat(clients.readTopic("archive")).isEqualTo(archived);
-        fixture.runCommand("cluster", "verify").assertSuccess();
+        fixture.runCommandInJvm("cluster", "verify").assertSuccess();
     }
 
     private long countReplicas(int brokerId) {

@@ -49,6 +49,7 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stock clients and tools against a cluster with TLS, authentication and ACLs, which logs at debug level. */
+@Tag("timed")
 class SecureClusterTest {
     private static final String PASSWORD = "correct-horse-battery";
     private static final String WRONG_PASSWORD = "incorrect-horse-battery";
@@ -159,6 +161,7 @@ class SecureClusterTest {
     }
 
     @Test
+    @Tag("long")
     void kafkaToolsManageUsersAndAcls() throws Exception {
         runTool(
                 "ConfigCommand",
@@ -235,6 +238,7 @@ class SecureClusterTest {
     }
 
     @Test
+    @Tag("long")
     void commandLineUsesGeneratedClientConfig() throws Exception {
         superUser.createTopic("command-line", 2);
         String config = "--command-config=" + security.getClientConfigFile();
@@ -252,6 +256,7 @@ class SecureClusterTest {
     }
 
     @Test
+    @Tag("long")
     void failsOverUnderLoadAndKeepsUsersAcrossFullRestart() throws Exception {
         String name = superUser.createTopic("restart", 3);
         createUser(name);

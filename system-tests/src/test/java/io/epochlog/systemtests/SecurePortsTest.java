@@ -43,6 +43,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -113,6 +114,7 @@ class SecurePortsTest {
     }
 
     @Test
+    @Tag("long")
     void silentConnectionsDoNotLockOutClientsOrPeers() throws Exception {
         for (int index = 0; index < 3 * MAX_CONNECTIONS; index++) {
             connect(kafkaPort);
@@ -131,6 +133,7 @@ class SecurePortsTest {
     }
 
     @Test
+    @Tag("long")
     void closesUnauthenticatedConnectionThatAnnouncesLargeRequestOrKeepsTalking() throws Exception {
         SSLContext anonymous = createContext(null, "ca.pem");
         Socket large = connectTls(anonymous, kafkaPort);
@@ -166,6 +169,7 @@ class SecurePortsTest {
     }
 
     @Test
+    @Tag("long")
     void closesConsumersThatTakeNoResponses() throws Exception {
         checkRoundTrip("unread");
         FetchRequestData fetch = new FetchRequestData()

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,7 @@ class DataCompatibilityTest {
     }
 
     @Test
+    @Tag("long")
     void writesArchiveOfThisVersion() throws Exception {
         Path archive = Path.of("target", "cluster-data.zip");
         ExpectedContent content = new SampleData(fixture.getCluster(), fixture.getClients()).writeData();
@@ -77,7 +79,7 @@ class DataCompatibilityTest {
             assertThat(offsets).as("offsets of group=%s", group.getKey()).isEqualTo(group.getValue());
         }
         assertThat(SampleData.fetchSequencedEpochs(clients)).isEqualTo(expected.sequencedEpochs());
-        assertThat(fixture.runCommand("topic", "describe", SampleData.TRIMMED_TOPIC)
+        assertThat(fixture.runCommandInJvm("topic", "describe", SampleData.TRIMMED_TOPIC)
                         .assertSuccess()
                         .output())
                 .contains(SampleData.RETENTION_BYTES);
@@ -90,7 +92,7 @@ class DataCompatibilityTest {
         }
 
         // A replica that could not be read would be repaired from a peer, which clients do not notice.
-        fixture.runCommand("cluster", "verify").assertSuccess();
+        fixture.runCommandInJvm("cluster", "verify").assertSuccess();
         for (NodeSpec node : cluster.getSpec().listNodes()) {
             assertThat(Files.readString(cluster.getDirectory().getLogFile(node.id())))
                     .doesNotContainPattern(

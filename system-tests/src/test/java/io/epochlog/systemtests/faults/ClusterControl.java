@@ -2,15 +2,11 @@ package io.epochlog.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.cli.Main;
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.StockClients;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,15 +30,7 @@ public final class ClusterControl {
 
     /** Runs an epochlog command in this JVM. */
     public CommandResult runCommand(String... arguments) {
-        List<String> command = new ArrayList<>(List.of(arguments));
-        command.addAll(List.of("--bootstrap-server", fixture.getBootstrapServers()));
-        StringWriter output = new StringWriter();
-        StringWriter errorOutput = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(errorOutput))
-                .execute(command.toArray(String[]::new));
-        return new CommandResult(command, exitCode, output.toString(), errorOutput.toString());
+        return fixture.runCommandInJvm(arguments);
     }
 
     /** P2: requires complete ISRs and identical replicas, and returns the number of compared records. */

@@ -5,10 +5,13 @@ import io.epochlog.launcher.NodeSpec;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Controllers fail under load. */
+@Tag("long")
+@Tag("timed")
 class ControllerFaultTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -13,10 +13,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Brokers return with empty, old or damaged disks under load. */
+@Tag("long")
+@Tag("timed")
 class DiskFaultTest {
     private static final List<Integer> BROKER_IDS = List.of(0, 1, 2);
 

@@ -15,10 +15,12 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Two topics share extents on a real file system, and one of them is deleted. */
+@Tag("long")
 class ExtentFaultTest {
     private static final int RECORD_COUNT = 500;
     private static final int VALUE_BYTES = 100_000;

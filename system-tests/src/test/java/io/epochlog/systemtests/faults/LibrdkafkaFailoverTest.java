@@ -11,6 +11,7 @@ import io.epochlog.systemtests.history.ProgramHistory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A current librdkafka retries through failovers. EPOCHLOG_TEST_PYTHON names a Python with confluent-kafka (.ci/run). */
 @EnabledIfEnvironmentVariable(named = "EPOCHLOG_TEST_PYTHON", matches = ".+")
+@Tag("long")
+@Tag("timed")
 class LibrdkafkaFailoverTest {
     private static final int PARTITION_COUNT = 6;
 

@@ -9,10 +9,13 @@ import io.epochlog.systemtests.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Packets are dropped silently under load. Each fault lasts until the clients are served again without that link. */
+@Tag("long")
+@Tag("timed")
 class NetworkPartitionTest {
     private static final List<Integer> CONTROLLER_IDS = List.of(1000, 1001, 1002);
 

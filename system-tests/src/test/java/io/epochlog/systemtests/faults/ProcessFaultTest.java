@@ -6,10 +6,12 @@ import io.epochlog.systemtests.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Brokers are killed, paused and restarted under load. */
+@Tag("timed")
 class ProcessFaultTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -36,6 +38,7 @@ class ProcessFaultTest {
     }
 
     @Test
+    @Tag("long")
     void refusesWritesWithOneReplica() throws Exception {
         LocalCluster cluster = fixture.getCluster();
         try (VerifiedLoad load = new VerifiedLoad(fixture)) {
@@ -51,6 +54,7 @@ class ProcessFaultTest {
     }
 
     @Test
+    @Tag("long")
     void servesThroughRollingRestart() throws Exception {
         LocalCluster cluster = fixture.getCluster();
         try (VerifiedLoad load = new VerifiedLoad(fixture)) {
@@ -67,6 +71,7 @@ class ProcessFaultTest {
     }
 
     @Test
+    @Tag("long")
     void keepsCommitsThroughCoordinatorFailover() throws Exception {
         LocalCluster cluster = fixture.getCluster();
         try (VerifiedLoad load = new VerifiedLoad(fixture)) {

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * F2: a partition with six replicas changes leader four times within two seconds. The brokers cannot reach each other
  * meanwhile, and each leader is killed once it has synced new records, so each leaves a tail that no other replica has.
  */
+@Tag("long")
+@Tag("timed")
 class RapidLeaderChangeTest {
     private static final List<Integer> BROKER_IDS = List.of(0, 1, 2, 3, 4, 5);
     private static final int LEADER_CHANGE_COUNT = 4;

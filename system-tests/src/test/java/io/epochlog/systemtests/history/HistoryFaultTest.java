@@ -10,11 +10,14 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Records stock clients while one broker is killed and another is paused, and checks the history. */
+@Tag("long")
+@Tag("timed")
 class HistoryFaultTest {
     private static final long MAX_STALL_MS = 5_000;
 

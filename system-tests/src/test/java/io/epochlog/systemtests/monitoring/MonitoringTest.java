@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,7 +59,7 @@ class MonitoringTest {
     @AfterEach
     void restoreCluster() {
         cluster.startCluster();
-        CLUSTER.runCommand("cluster", "health", "--wait", "90s").assertSuccess();
+        CLUSTER.runCommandInJvm("cluster", "health", "--wait", "90s").assertSuccess();
     }
 
     @Test
@@ -82,6 +83,7 @@ class MonitoringTest {
     }
 
     @Test
+    @Tag("long")
     void everyQueryHasDataAndAlertsFire() throws IOException {
         try (PrometheusServer prometheus =
                 new PrometheusServer(CONFIG_DIRECTORY, cluster.getSpec().listNodes(), directory)) {
@@ -119,7 +121,7 @@ class MonitoringTest {
 
     @Test
     void healthReportsFailedControllers() {
-        JsonNode controllers = CLUSTER.runCommand("cluster", "health", "--wait", "--json")
+        JsonNode controllers = CLUSTER.runCommandInJvm("cluster", "health", "--wait", "--json")
                 .assertSuccess()
                 .parseJson()
                 .get("controllers");
@@ -164,7 +166,7 @@ class MonitoringTest {
         CommandResult result = Polling.pollUntil(
                 StockClients.TIMEOUT,
                 StockClients.POLL_TIMEOUT,
-                () -> CLUSTER.runCommand("cluster", "health"),
+                () -> CLUSTER.runCommandInJvm("cluster", "health"),
                 health -> health.exitCode() == 3 && Stream.of(expectedParts).allMatch(health.output()::contains));
         assertThat(result.assertExitCode(3).output()).contains(expectedParts);
     }
