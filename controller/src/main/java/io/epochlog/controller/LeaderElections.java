@@ -115,7 +115,10 @@ final class LeaderElections {
                 .sorted(Comparator.comparing(
                         member -> !Credibility.isCredible(batch.getState(), partitionId, partition, member.brokerId())))
                 .toList();
-        batch.putPartition(partitionId, PartitionTransitions.changeLeader(partition, leader, orderedIsr, kind));
+        batch.putPartition(
+                partitionId,
+                PartitionTransitions.changeLeader(
+                        partition, leader, orderedIsr, kind, batch.getImage().getFeatureVersion()));
         if (leader != null) {
             batch.countElection(leader.brokerId());
         }

@@ -1,9 +1,13 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every way in which a partition's state changes. Each increments the version. */
@@ -15,7 +19,8 @@ final class PartitionTransitions {
             PartitionState state,
             @Nullable BrokerIncarnation leader,
             List<BrokerIncarnation> orderedIsr,
-            ElectionKind kind) {
+            ElectionKind kind,
+            int featureVersion) {
         int epoch = Math.incrementExact(state.epoch());
         return new PartitionState(
                 state.replicas(),
@@ -27,7 +32,21 @@ final class PartitionTransitions {
                 state.lastStart(),
                 kind == ElectionKind.FORCED ? epoch : state.lastForcedEpoch(),
                 kind == ElectionKind.RECOVERY ? epoch : state.lastRecoveryEpoch(),
-                state.minLogStartOffset());
+                state.minLogStartOffset(),
+                kind == ElectionKind.FORCED && featureVersion >= FeatureVersion.V2
+                        ? addGap(state, epoch)
+                        : state.offsetGaps());
+    }
+
+    /** Every record so far is less than the increment above the last epoch's start or above an earlier gap. */
+    private static List<OffsetGap> addGap(PartitionState state, int epoch) {
+        long lastStartOffset = state.lastStart() == null ? 0 : state.lastStart().startOffset();
+        long endOffset = Math.addExact(
+                Math.max(lastStartOffset, state.getGaps().getMinRecordOffset()), OffsetGap.OFFSET_INCREMENT);
+        return Stream.concat(
+                        state.offsetGaps().stream(),
+                        Stream.of(new OffsetGap(epoch, endOffset, endOffset, state.minLogStartOffset())))
+                .toList();
     }
 
     /** R1: every assignment change increments the epoch. */
@@ -45,7 +64,8 @@ final class PartitionTransitions {
                 state.lastStart(),
                 state.lastForcedEpoch() == pendingEpoch ? epoch : state.lastForcedEpoch(),
                 state.lastRecoveryEpoch() == pendingEpoch ? epoch : state.lastRecoveryEpoch(),
-                state.minLogStartOffset());
+                state.minLogStartOffset(),
+                state.offsetGaps());
     }
 
     /** The assignment stays as it is, and so does the epoch. */
@@ -60,15 +80,49 @@ final class PartitionTransitions {
                 state.lastStart(),
                 state.lastForcedEpoch(),
                 state.lastRecoveryEpoch(),
-                state.minLogStartOffset());
+                state.minLogStartOffset(),
+                state.offsetGaps());
     }
 
-    static PartitionState changeIsr(
-            PartitionState state, List<BrokerIncarnation> isr, @Nullable LineageEntry lastStart) {
-        // A forced election can restart the log below the deleted offset, and its new records are not deleted.
-        long minLogStartOffset = lastStart == null || lastStart.equals(state.lastStart())
-                ? state.minLogStartOffset()
-                : Math.min(state.minLogStartOffset(), lastStart.startOffset());
+    /** R3. {@code lineage} does not contain {@code start} yet. */
+    static PartitionState startEpoch(
+            PartitionState state, List<BrokerIncarnation> isr, LineageEntry start, EpochLineage lineage) {
+        // Without a gap, a forced election can restart the log below the deleted offset, and its new records are not
+        // deleted.
+        long nextRecordOffset = Math.max(start.startOffset(), state.getGaps().getMinRecordOffset());
+        return changeIsr(
+                state,
+                isr,
+                start,
+                Math.min(state.minLogStartOffset(), nextRecordOffset),
+                locateGaps(state.offsetGaps(), start, lineage));
+    }
+
+    /** Until an epoch after a forced election has committed, successive leaders can begin its gap at different offsets. */
+    private static List<OffsetGap> locateGaps(List<OffsetGap> gaps, LineageEntry start, EpochLineage lineage) {
+        if (gaps.isEmpty()) {
+            return gaps;
+        }
+        List<LineageEntry> ancestry = lineage.listAncestry(start.parentEpoch(), Integer.MAX_VALUE);
+        return gaps.stream()
+                .map(gap -> Stream.concat(Stream.of(start), ancestry.stream())
+                        .filter(entry -> entry.parentEpoch() < gap.epoch() && gap.epoch() <= entry.epoch())
+                        .map(entry -> gap.withStartOffset(entry.startOffset()))
+                        .findFirst()
+                        .orElse(gap))
+                .toList();
+    }
+
+    static PartitionState changeIsr(PartitionState state, List<BrokerIncarnation> isr) {
+        return changeIsr(state, isr, state.lastStart(), state.minLogStartOffset(), state.offsetGaps());
+    }
+
+    private static PartitionState changeIsr(
+            PartitionState state,
+            List<BrokerIncarnation> isr,
+            @Nullable LineageEntry lastStart,
+            long minLogStartOffset,
+            List<OffsetGap> offsetGaps) {
         return new PartitionState(
                 state.replicas(),
                 state.targetReplicas(),
@@ -79,7 +133,8 @@ final class PartitionTransitions {
                 lastStart,
                 state.lastForcedEpoch(),
                 state.lastRecoveryEpoch(),
-                minLogStartOffset);
+                minLogStartOffset,
+                offsetGaps);
     }
 
     static PartitionState deleteRecords(PartitionState state, long minLogStartOffset) {
@@ -93,11 +148,12 @@ final class PartitionTransitions {
                 state.lastStart(),
                 state.lastForcedEpoch(),
                 state.lastRecoveryEpoch(),
-                minLogStartOffset);
+                minLogStartOffset,
+                state.offsetGaps());
     }
 
     /** R5: the new version tells the leader that its proposal can never succeed. */
     static PartitionState rejectProposal(PartitionState state) {
-        return changeIsr(state, state.isr(), state.lastStart());
+        return changeIsr(state, state.isr());
     }
 }

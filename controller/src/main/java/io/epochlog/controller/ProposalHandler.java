@@ -52,11 +52,16 @@ final class ProposalHandler {
             case PartitionProposal.ChangeIsr change -> {
                 if (change.version() == partition.version()) {
                     boolean valid = fromLeader && isValidIsrChange(batch.getImage(), partition, sender, change);
-                    settleProposal(batch, partitionId, valid, change.isr(), partition.lastStart());
+                    settleProposal(batch, partitionId, valid, change.isr(), null);
                     metrics.isrChanges.add(valid ? 1 : 0);
                 }
             }
             case PartitionProposal.ReportPosition report -> recoveries.handleReport(batch, sender, report);
+            case PartitionProposal.IncrementEpoch increment -> {
+                if (fromLeader && increment.epoch() == partition.epoch() && partition.isEpochStarted()) {
+                    elections.electLeader(batch, partitionId, sender, ElectionKind.PLANNED);
+                }
+            }
             case PartitionProposal.HandOver handOver -> {
                 if (fromLeader
                         && handOver.epoch() == partition.epoch()
@@ -127,7 +132,7 @@ final class ProposalHandler {
             PartitionId partitionId,
             boolean valid,
             List<BrokerIncarnation> isr,
-            @Nullable LineageEntry lastStart) {
+            @Nullable LineageEntry start) {
         PartitionState partition = batch.getPartition(partitionId);
         if (!valid) {
             metrics.rejectedProposals.increment();
@@ -140,7 +145,12 @@ final class ProposalHandler {
                 Credibility.recordWalPosition(batch, member.brokerId(), new WalPosition(member.incarnation(), 0));
             }
         }
-        batch.putPartition(partitionId, PartitionTransitions.changeIsr(partition, isr, lastStart));
+        batch.putPartition(
+                partitionId,
+                start == null
+                        ? PartitionTransitions.changeIsr(partition, isr)
+                        : PartitionTransitions.startEpoch(
+                                partition, isr, start, batch.getState().getLineage(partitionId)));
         reassignments.reviewReassignment(batch, partitionId);
         elections.reconcilePartition(batch, partitionId);
     }

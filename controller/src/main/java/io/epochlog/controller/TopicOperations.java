@@ -193,7 +193,17 @@ final class TopicOperations {
             records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
                     new PartitionId(topicId, index++),
                     new PartitionState(
-                            replicas, List.of(), leader, batch.getState().getFirstEpoch(), 0, isr, null, -1, -1, 0))));
+                            replicas,
+                            List.of(),
+                            leader,
+                            batch.getState().getFirstEpoch(),
+                            0,
+                            isr,
+                            null,
+                            -1,
+                            -1,
+                            0,
+                            List.of()))));
         }
         batch.addRecords(records);
     }

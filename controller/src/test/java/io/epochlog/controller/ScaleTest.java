@@ -117,7 +117,17 @@ class ScaleTest {
                 records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
                         partitionId,
                         new PartitionState(
-                                old.replicas(), List.of(), old.leader(), epoch, epoch, old.isr(), start, -1, -1, 0))));
+                                old.replicas(),
+                                List.of(),
+                                old.leader(),
+                                epoch,
+                                epoch,
+                                old.isr(),
+                                start,
+                                -1,
+                                -1,
+                                0,
+                                List.of()))));
             }
         }
         state.replayRecords(epoch, records);

@@ -49,7 +49,7 @@ final class CoordinatorFixture {
     static final GroupSettings SMALL_LOG_SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 200, 1_000);
     private static final BrokerIncarnation BROKER = new BrokerIncarnation(1, 1);
     private static final PartitionState PARTITION =
-            new PartitionState(List.of(1), List.of(), BROKER, 0, 0, List.of(BROKER), null, -1, -1, 0);
+            new PartitionState(List.of(1), List.of(), BROKER, 0, 0, List.of(BROKER), null, -1, -1, 0, List.of());
 
     final Simulation simulation;
     final SimulatedNode node;

@@ -84,7 +84,8 @@ public final class ScriptedController {
         for (int index = 0; index < partitionCount; index++) {
             records.add(new MetadataRecord.PutPartition(
                     new PartitionId(topicId, index),
-                    new PartitionState(List.of(1, 2, 3), List.of(), getIdentity(1), 1, 1, isr, null, -1, -1, 0)));
+                    new PartitionState(
+                            List.of(1, 2, 3), List.of(), getIdentity(1), 1, 1, isr, null, -1, -1, 0, List.of())));
         }
         commitRecords(records);
         return image.findTopic(topicId);
@@ -100,7 +101,17 @@ public final class ScriptedController {
         commitRecords(List.of(new MetadataRecord.PutPartition(
                 partitionId,
                 new PartitionState(
-                        old.replicas(), List.of(), leader, epoch, old.version() + 1, isr, start, -1, -1, 0))));
+                        old.replicas(),
+                        List.of(),
+                        leader,
+                        epoch,
+                        old.version() + 1,
+                        isr,
+                        start,
+                        -1,
+                        -1,
+                        0,
+                        List.of()))));
     }
 
     private void acceptProposal(PartitionProposal proposal) {

@@ -41,7 +41,8 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
                 reader.readBoolean() ? new LineageEntry(reader.readInt(), reader.readLong(), reader.readInt()) : null,
                 reader.readInt(),
                 reader.readInt(),
-                reader.readLong());
+                reader.readLong(),
+                readGaps(reader));
     }
 
     /** Replaces a partition, or appends one if {@code index} equals the size. */
@@ -67,7 +68,14 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
         }
         writer.writeLong(state.lastForcedEpoch())
                 .writeLong(state.lastRecoveryEpoch())
-                .writeLong(state.minLogStartOffset());
+                .writeLong(state.minLogStartOffset())
+                .writeLong(state.offsetGaps().size());
+        for (OffsetGap gap : state.offsetGaps()) {
+            writer.writeLong(gap.epoch())
+                    .writeLong(gap.startOffset())
+                    .writeLong(gap.endOffset())
+                    .writeLong(gap.deletedOffset());
+        }
         byte[] bytes = new byte[writer.getSize()];
         writer.toBuffer().get(bytes);
         return new PartitionList(encodedStates.withElement(index, bytes));
@@ -102,5 +110,13 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
             members[index] = readMember(reader);
         }
         return List.of(members);
+    }
+
+    private static List<OffsetGap> readGaps(WireReader reader) {
+        OffsetGap[] gaps = new OffsetGap[reader.readCount()];
+        for (int index = 0; index < gaps.length; index++) {
+            gaps[index] = new OffsetGap(reader.readInt(), reader.readLong(), reader.readLong(), reader.readLong());
+        }
+        return List.of(gaps);
     }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.codec.Since;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastForcedEpoch the latest epoch that a forced election assigned, or -1 (R9)
  * @param lastRecoveryEpoch the latest epoch that a recovery election assigned, or -1 (R9)
  * @param minLogStartOffset an operator deleted the records below this offset; every leader removes them before it serves
+ * @param offsetGaps one for each election that was forced at feature version 2 or later, oldest first
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -28,7 +30,8 @@ public record PartitionState(
         @Nullable LineageEntry lastStart,
         int lastForcedEpoch,
         int lastRecoveryEpoch,
-        long minLogStartOffset) {
+        long minLogStartOffset,
+        @Since(2) List<OffsetGap> offsetGaps) {
     /** The least number of replicas of a partition. */
     public static final int MIN_REPLICA_COUNT = 3;
 
@@ -42,6 +45,15 @@ public record PartitionState(
         return Stream.concat(replicas.stream(), targetReplicas.stream())
                 .distinct()
                 .toList();
+    }
+
+    public OffsetGaps getGaps() {
+        return offsetGaps.isEmpty() ? OffsetGaps.NONE : new OffsetGaps(offsetGaps);
+    }
+
+    /** Returns whether a forced or recovery election can have removed committed records of {@code recordEpoch} (R9). */
+    public boolean requiresQuarantine(int recordEpoch) {
+        return recordEpoch < Math.max(lastForcedEpoch, lastRecoveryEpoch);
     }
 
     public boolean isEpochStarted() {

@@ -60,7 +60,11 @@ class PartitionListTest {
                 random.nextBoolean() ? new LineageEntry(random.nextInt(), random.nextLong(), random.nextInt()) : null,
                 random.nextInt(),
                 random.nextInt(),
-                random.nextLong());
+                random.nextLong(),
+                Stream.generate(() -> new OffsetGap(
+                                random.nextInt(), random.nextLong(), random.nextLong(), random.nextLong()))
+                        .limit(random.nextInt(3))
+                        .toList());
     }
 
     private BrokerIncarnation createMember() {

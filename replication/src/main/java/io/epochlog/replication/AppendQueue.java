@@ -167,6 +167,7 @@ final class AppendQueue {
             return;
         }
         PartitionLog log = leader.getLog();
+        leader.fillOffsetGap();
         long baseOffset = log.getLogEndOffset();
         BatchHeader.assignPosition(waiting.batch(), waiting.batch().position(), baseOffset, leader.getEpoch());
         log.append(waiting.batch(), context.getAppendTimeMs());

@@ -171,14 +171,10 @@ final class Follower implements Role {
             context.metrics().committedTruncations.increment();
         }
         context.metrics().truncations.increment();
-        boolean quarantine = log.getEpochHistory().findEpochAt(position.offset())
-                < Math.max(state.lastForcedEpoch(), state.lastRecoveryEpoch());
+
         LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), log.getEndPosition(), position);
-        if (position.offset() < log.getLogStartOffset()) {
-            log.installSnapshot(LogSnapshot.EMPTY, quarantine, beginRewrite());
-        } else {
-            log.truncate(position, quarantine, beginRewrite());
-        }
+        phase = new Rewriting();
+        replica.truncateLog(position, state, this::completeRewrite);
     }
 
     /**
@@ -191,11 +187,13 @@ final class Follower implements Role {
 
     private Runnable beginRewrite() {
         phase = new Rewriting();
-        return replica.beginRewrite(() -> {
-            if (phase instanceof Rewriting) {
-                beginFetching();
-            }
-        });
+        return replica.beginRewrite(this::completeRewrite);
+    }
+
+    private void completeRewrite() {
+        if (phase instanceof Rewriting) {
+            beginFetching();
+        }
     }
 
     private void beginFetching() {

@@ -3,11 +3,14 @@ package io.epochlog.replication;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.Invariants;
+import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.PartitionLog;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.nio.ByteBuffer;
@@ -26,6 +29,7 @@ final class Leader implements Role, PartitionLeader {
     /** Metadata usually follows a follower's news within this time, and lets the refusals name the new leader. */
     private static final long FENCING_DELAY_MS = 20;
 
+    private static final long EPOCH_REQUEST_INTERVAL_MS = 1_000;
     private static final LeaderListener[] NO_LISTENERS = {};
 
     private final LeaderSet leaderSet;
@@ -42,6 +46,8 @@ final class Leader implements Role, PartitionLeader {
     private List<Integer> throttledBrokerIds = List.of();
     private long logStartBarrier;
     private long minLogStartOffset;
+    private OffsetGaps gaps = OffsetGaps.NONE;
+    private long nextEpochRequestMs;
     private boolean started;
     private boolean epochCommitted;
     private boolean confirmed = true;
@@ -57,6 +63,7 @@ final class Leader implements Role, PartitionLeader {
         isr = new InSyncSet(context, log, state);
         appends = new AppendQueue(leaderSet, this);
         logStartBarrier = log.getLogEndOffset();
+        nextEpochRequestMs = context.clock().getActiveMs() + EPOCH_REQUEST_INTERVAL_MS;
         log.setDurabilityListener(this::advanceHighWatermark);
     }
 
@@ -118,10 +125,36 @@ final class Leader implements Role, PartitionLeader {
 
     @Override
     public void findDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {
-        if (!started || !isServing() || consumerEpoch > epoch) {
+        if (!started || !isServing()) {
             callback.accept(null);
+        } else if (consumerEpoch > epoch) {
+            // Unless this leader is stale, no record has that epoch: the position is from another log, and waiting
+            // cannot help.
+            confirmLeadership(
+                    isCurrent -> callback.accept(isCurrent ? new LogPosition(epoch, getEarliestOffset()) : null));
         } else {
-            new DivergenceLookup(context, this, consumerEpoch, callback).start();
+            new DivergenceLookup(
+                            context,
+                            log,
+                            divergence -> callback.accept(
+                                    divergence == null || !isServing()
+                                            ? null
+                                            : adaptDivergence(divergence, consumerEpoch)))
+                    .start(consumerEpoch);
+        }
+    }
+
+    @Override
+    public OffsetGaps getGaps() {
+        return gaps;
+    }
+
+    @Override
+    public void requestNextEpoch() {
+        long nowMs = context.clock().getActiveMs();
+        if (epochCommitted && !ended && nowMs >= nextEpochRequestMs) {
+            nextEpochRequestMs = nowMs + EPOCH_REQUEST_INTERVAL_MS;
+            context.proposals().sendOnce(new PartitionProposal.IncrementEpoch(getPartitionId(), epoch));
         }
     }
 
@@ -150,6 +183,7 @@ final class Leader implements Role, PartitionLeader {
                         .subList(
                                 PartitionState.MIN_REPLICA_COUNT,
                                 state.replicas().size());
+        gaps = state.getGaps();
         minLogStartOffset = state.minLogStartOffset();
         removeDeletedRecords();
         isr.applyState(state);
@@ -207,6 +241,15 @@ final class Leader implements Role, PartitionLeader {
         return context.store().isBacklogged()
                 || isr.hasBackloggedMember()
                 || !context.medianClock().isReady();
+    }
+
+    /** Precedes each append, since an earlier leader can have replicated only a part of the gap. */
+    void fillOffsetGap() {
+        if (log.getLogEndOffset() < gaps.getMinRecordOffset()) {
+            ByteBuffer batches = GapBatches.createBatches(log.getLogEndOffset(), gaps.getMinRecordOffset(), epoch);
+            log.append(batches, context.getAppendTimeMs());
+            handleAppend(batches.remaining());
+        }
     }
 
     void handleAppend(int sizeBytes) {
@@ -280,6 +323,13 @@ final class Leader implements Role, PartitionLeader {
         reviewConfirmation();
         appends.failOverdue();
         setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled()));
+    }
+
+    /** Stock clients skip to the log end on epoch -1, so "nothing in common" is reported as an empty first epoch. */
+    private LogPosition adaptDivergence(LogPosition divergence, int consumerEpoch) {
+        return divergence.epoch() >= 0
+                ? new LogPosition(divergence.epoch(), gaps.skipBackward(divergence.offset()))
+                : new LogPosition(Math.max(0, consumerEpoch), 0);
     }
 
     /** R3: the history entry follows the committed StartEpoch, and precedes every write. */

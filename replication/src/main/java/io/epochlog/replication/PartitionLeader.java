@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
@@ -60,4 +61,20 @@ public interface PartitionLeader {
      * everything that is committed now.
      */
     void advanceLogStart(long offset);
+
+    /** Returns the offsets that forced elections left unused. Their starts can change until the epoch has started. */
+    OffsetGaps getGaps();
+
+    /** Returns the high watermark for clients. It is never past the start of a gap that no committed record follows. */
+    default long getLatestOffset() {
+        return getGaps().skipBackward(getLog().getHighWatermark());
+    }
+
+    /** Returns the log start for clients: the offset of the first record, or the latest offset if there is none. */
+    default long getEarliestOffset() {
+        return Math.min(getGaps().skipForward(getLog().getLogStartOffset()), getLatestOffset());
+    }
+
+    /** Asks the controller for a new epoch with the same leader, at most once a second. Requires a gap. */
+    void requestNextEpoch();
 }

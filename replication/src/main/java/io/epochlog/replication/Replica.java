@@ -1,5 +1,8 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,16 @@ final class Replica {
 
     boolean isRewriting() {
         return rewriting;
+    }
+
+    /** Removes everything after {@code position} in a rewrite, and quarantines it if it may have been committed (R9). */
+    void truncateLog(LogPosition position, PartitionState state, Runnable onApplied) {
+        boolean quarantine = state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
+        if (position.offset() < log.getLogStartOffset()) {
+            log.installSnapshot(LogSnapshot.EMPTY, quarantine, beginRewrite(onApplied));
+        } else {
+            log.truncate(position, quarantine, beginRewrite(onApplied));
+        }
     }
 
     /** Marks the start of a rewrite, and returns the completion callback to pass to the log. */

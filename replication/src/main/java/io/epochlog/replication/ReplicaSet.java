@@ -7,8 +7,10 @@ import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.storage.PartitionLog;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -129,8 +131,11 @@ final class ReplicaSet {
             return;
         }
         if (!isAssignedHere(state)) {
-            deleteReplica(partitionId, state.epoch());
-            return;
+            PartitionLog log = context.store().findLog(partitionId);
+            if (log == null || !LineageTruncation.isRequiredToDelete(log, state)) {
+                deleteReplica(partitionId, state.epoch());
+                return;
+            }
         }
         Replica replica = replicas.computeIfAbsent(
                 partitionId, id -> new Replica(context.store().getOrCreateLog(id), this::handleRewrite));
@@ -147,16 +152,40 @@ final class ReplicaSet {
 
     private void beginRole(Replica replica, Topic topic, PartitionState state) {
         BrokerIncarnation leaderIdentity = state.leader();
-        if (leaderIdentity == null) {
+        if (!isAssignedHere(state)) {
+            truncateToLineage(
+                    replica, state, () -> deleteReplica(replica.getLog().getPartitionId(), state.epoch()));
+        } else if (leaderIdentity == null) {
             replica.beginRole(new RecoveryCandidate(context, replica.getLog(), state.epoch()));
         } else if (leaderIdentity.equals(context.identity())) {
-            Leader leader = leaders.addLeader(replica.getLog(), topic, state);
-            replica.beginRole(leader);
-            leadershipListener.accept(leader);
+            if (LineageTruncation.isRequiredToLead(replica.getLog(), state)) {
+                truncateToLineage(replica, state, () -> beginLeadershipAfterTruncation(replica));
+            } else {
+                beginLeadership(replica, topic, state);
+            }
         } else if (leaderIdentity.brokerId() != context.identity().brokerId()) {
             replica.beginRole(followers.addFollower(replica, leaderIdentity, state));
         }
         // R2: a leadership of this broker's previous incarnation gives no role until the next election.
+    }
+
+    private void truncateToLineage(Replica replica, PartitionState state, Runnable onDurable) {
+        LineageTruncation truncation = new LineageTruncation(context, replica, state, onDurable);
+        replica.beginRole(truncation);
+        truncation.start();
+    }
+
+    /** The epoch is the same, but the topic's settings and the partition's version can have changed meanwhile. */
+    private void beginLeadershipAfterTruncation(Replica replica) {
+        PartitionId partitionId = replica.getLog().getPartitionId();
+        Topic topic = Objects.requireNonNull(context.controller().getImage().findTopic(partitionId.topicId()));
+        beginLeadership(replica, topic, topic.partitions().get(partitionId.index()));
+    }
+
+    private void beginLeadership(Replica replica, Topic topic, PartitionState state) {
+        Leader leader = leaders.addLeader(replica.getLog(), topic, state);
+        replica.beginRole(leader);
+        leadershipListener.accept(leader);
     }
 
     private void handleRewrite(Replica replica) {

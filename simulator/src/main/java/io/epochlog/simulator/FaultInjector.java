@@ -3,7 +3,6 @@ package io.epochlog.simulator;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.simulator.check.ReplicaChecker;
@@ -169,7 +168,7 @@ final class FaultInjector {
             case THROTTLE_CHANGE -> operator.changeThrottle();
             case RECORD_DELETION -> operator.deleteRecords(pickPartitionId());
             case TOPIC_CHANGE -> operator.changeTopics();
-            case FORCED_ELECTION -> forceElection(pickPartitionId());
+            case FORCED_ELECTION -> new ForcedElectionFault(cluster, operator, pickPartitionId(), () -> active).start();
         }
     }
 
@@ -323,45 +322,6 @@ final class FaultInjector {
                 pickElement(brokerIds),
                 request,
                 reply -> cluster.getTimeline().recordEvent(partitionId, request + ": " + reply));
-    }
-
-    private void forceElection(PartitionId partitionId) {
-        PartitionState state = cluster.getImage().findPartition(partitionId);
-        if (state == null) {
-            return;
-        }
-        int leaderId = findLeaderId(partitionId);
-        int survivorId = leaderId >= 0 && random.nextBoolean() ? leaderId : pickElement(state.replicas());
-        if (survivorId == leaderId) {
-            // H24: its uncommitted tail overlaps the epoch that the others begin, and that consumers read.
-            scheduleFault(random.nextInt(200, 600), simulation.getNode(survivorId)::kill);
-            scheduleFault(900, () -> cluster.startNode(survivorId));
-        }
-        cluster.getBrokerIds().forEach(peerId -> network.partition(survivorId, peerId));
-        scheduleFault(
-                random.nextInt(1_000, 2_000),
-                () -> requestForcedElection(partitionId, state.replicas(), survivorId, 3));
-    }
-
-    /** Kills the other replicas and sends the request, and repeats both while the controller refuses it. */
-    private void requestForcedElection(
-            PartitionId partitionId, List<Integer> replicas, int survivorId, int attemptCount) {
-        replicas.stream()
-                .filter(id -> id != survivorId)
-                .forEach(id -> simulation.getNode(id).kill());
-        network.unblockAllLinks();
-        ControllerRequest request =
-                new ControllerRequest.ForceElection(partitionId, random.nextBoolean() ? survivorId : -1);
-        scheduleFault(
-                random.nextInt(20, 300),
-                () -> cluster.sendRequest(survivorId, request, reply -> {
-                    cluster.getTimeline()
-                            .recordEvent(partitionId, "forced election of broker=" + survivorId + ": " + reply);
-                    if (reply instanceof ControllerReply.Failure && attemptCount > 1) {
-                        scheduleFault(
-                                0, () -> requestForcedElection(partitionId, replicas, survivorId, attemptCount - 1));
-                    }
-                }));
     }
 
     private void resetDelay() {

@@ -8,7 +8,9 @@ import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.client.ClientActor;
 import io.epochlog.simulator.client.CommitterActor;
 import io.epochlog.simulator.client.ConsumerActor;
+import io.epochlog.simulator.client.PositionValidation;
 import io.epochlog.simulator.client.ProducerActor;
+import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.io.PrintWriter;
@@ -35,12 +37,14 @@ public final class SeedRun {
     private final RandomGenerator random;
     private final SimulatedCluster cluster;
     private final ReplicaChecker checker;
+    private final List<FaultKind> kinds;
     private final List<ClientActor> actors = new ArrayList<>();
 
     private SeedRun(long seed) {
         simulation = new Simulation(seed);
         random = simulation.getRandom();
-        cluster = new SimulatedCluster(simulation, random.nextInt(3) == 0 ? 4 : 3, NodeSettings.drawSettings(random));
+        kinds = drawFaultKinds();
+        cluster = new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random));
         checker = new ReplicaChecker(cluster);
     }
 
@@ -62,7 +66,7 @@ public final class SeedRun {
                         simulation.getNode(nodeId).getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
         cluster.startAllNodes();
         Topic topic = cluster.createTopic("events", random.nextInt(1, 4), drawTopicSettings());
-        List<FaultKind> kinds = drawFaultKinds();
+
         cluster.getTimeline().recordEvent(null, "faults=" + kinds + " topic=" + topic.config());
         startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
         simulation.runForMs(300);
@@ -80,8 +84,31 @@ public final class SeedRun {
             checkFailover();
             awaitQuiescence();
         }
+        checkQuarantines(topic);
         Invariants.checkState(
                 cluster.getCount("group_unexpected_errors_total") == 0, "a group coordinator failed; see --log");
+    }
+
+    /** Replacing both replicas that a forced election left behind takes five brokers. */
+    private int drawBrokerCount() {
+        if (kinds.contains(FaultKind.FORCED_ELECTION) && random.nextBoolean()) {
+            return 5;
+        }
+        return random.nextInt(3) == 0 ? 4 : 3;
+    }
+
+    private void checkQuarantines(Topic topic) {
+        List<SimulatedDisk> disks = cluster.getBrokerIds().stream()
+                .map(brokerId -> simulation.getNode(brokerId).getDisk())
+                .toList();
+        // A committed record was on two disks, so one of them may have lost synced data.
+        if (disks.stream().filter(SimulatedDisk::hasLostSyncedData).count() <= 1) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                checker.getCommittedLog(new PartitionId(topic.id(), index))
+                        .getRemovedRecords()
+                        .checkQuarantines(disks);
+            }
+        }
     }
 
     private Map<String, String> drawTopicSettings() {
@@ -114,7 +141,20 @@ public final class SeedRun {
             for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
                 actors.add(new ProducerActor(cluster, topic, partitionId, committed, actors.size(), producerIds));
             }
-            actors.add(new ConsumerActor(cluster, topic, partitionId, committed));
+            actors.add(new ConsumerActor(
+                    cluster,
+                    topic,
+                    partitionId,
+                    committed,
+                    random.nextBoolean() ? PositionValidation.IN_FETCH : PositionValidation.IN_EACH_EPOCH));
+            if (kinds.contains(FaultKind.FORCED_ELECTION)) {
+                actors.add(new ConsumerActor(
+                        cluster,
+                        topic,
+                        partitionId,
+                        committed,
+                        random.nextBoolean() ? PositionValidation.AFTER_EPOCH_INCREASE : PositionValidation.NEVER));
+            }
         }
         if (withGroups) {
             actors.add(new CommitterActor(cluster, topic, "billing"));

@@ -25,6 +25,7 @@ public final class SimulatedDisk implements Disk {
     private long usedBytes;
     private long operationCount;
     private long syncCount;
+    private boolean syncedDataLost;
     private long crashOperationCount = NEVER;
     private boolean failsNextSync;
     private int processGeneration;
@@ -78,6 +79,7 @@ public final class SimulatedDisk implements Disk {
 
     /** Removes everything, as when the disk is replaced. */
     public void wipe() {
+        syncedDataLost = true;
         restoreSnapshot(new Snapshot());
     }
 
@@ -90,12 +92,14 @@ public final class SimulatedDisk implements Disk {
 
     /** Closes all files and rolls the content back to {@code snapshot}, which may come from another disk. */
     public void restoreSnapshot(Snapshot snapshot) {
+        syncedDataLost = true;
         tree.replaceEntries(snapshot.tree.getEntries());
         readFaults.clearUnreadableRanges();
         handleContentReplaced();
     }
 
     public void flipBit(String path, long bitIndex) {
+        syncedDataLost = true;
         Objects.requireNonNull(tree.getEntries().get(path), path).flipBit(bitIndex);
     }
 
@@ -126,6 +130,11 @@ public final class SimulatedDisk implements Disk {
     /** Returns the number of creations, writes, truncations, syncs, renames and deletions so far. */
     public long getOperationCount() {
         return operationCount;
+    }
+
+    /** Returns whether an injected fault has ever removed or changed synced data. */
+    public boolean hasLostSyncedData() {
+        return syncedDataLost;
     }
 
     public long getSyncCount() {

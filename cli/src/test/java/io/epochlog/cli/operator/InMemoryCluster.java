@@ -79,7 +79,8 @@ final class InMemoryCluster implements OperatorTransport {
                                 null,
                                 -1,
                                 -1,
-                                0))));
+                                0,
+                                List.of()))));
             case OperatorRequest.DescribeReplicas _ ->
                 new OperatorResponse.Replicas(List.of(new ReplicaState(
                         new PartitionId(TOPIC_ID, 0),

@@ -117,7 +117,8 @@ public final class FetchHandler {
                     .startWaiting(nowMs, Math.min(request.maxWaitMs(), maxWaitMs));
         });
         for (PartitionFetch partition : partitions) {
-            partition.checkPosition(barrier);
+            partition.checkPosition(
+                    barrier, exchange.getSession().getConsumerState().getDivergedPositions());
         }
         barrier.completePart();
     }

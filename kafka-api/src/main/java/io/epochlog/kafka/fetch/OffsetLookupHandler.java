@@ -5,6 +5,7 @@ import io.epochlog.kafka.common.EpochCommitWaiter;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ConsumerState;
+import io.epochlog.kafka.session.DivergedPositions;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
@@ -74,6 +75,8 @@ public final class OffsetLookupHandler {
     }
 
     public void handleOffsetForLeaderEpoch(Exchange exchange, OffsetForLeaderEpochRequestData request) {
+        DivergedPositions divergedPositions =
+                exchange.getSession().getConsumerState().getDivergedPositions();
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
         CompletionBarrier barrier = createBarrier(exchange, response);
         for (OffsetForLeaderTopic topic : request.topics()) {
@@ -87,16 +90,17 @@ public final class OffsetLookupHandler {
                     result.setErrorCode(error.code());
                     barrier.completePart();
                 };
-                Consumer<LogPosition> onFound = divergence -> {
-                    result.setLeaderEpoch(divergence.epoch()).setEndOffset(divergence.offset());
-                    barrier.completePart();
-                };
+
                 resolveLeader(
                         topic.topic(),
                         partition.partition(),
                         partition.currentLeaderEpoch(),
                         onError,
-                        leader -> findEpochEnd(leader, partition.leaderEpoch(), true, onError, onFound));
+                        leader -> findEpochEnd(leader, partition.leaderEpoch(), true, onError, divergence -> {
+                            divergedPositions.recordValidation(leader.getPartitionId(), divergence.offset());
+                            result.setLeaderEpoch(divergence.epoch()).setEndOffset(divergence.offset());
+                            barrier.completePart();
+                        }));
             }
         }
         barrier.completePart();
@@ -163,7 +167,7 @@ public final class OffsetLookupHandler {
         if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
             Runnable answer = () -> onFound.accept(new TimestampLookup.Found(
-                    log.getLogStartOffset(), -1, log.getEpochHistory().findEpochAt(log.getLogStartOffset())));
+                    leader.getEarliestOffset(), -1, log.getEpochHistory().findEpochAt(leader.getEarliestOffset())));
             PartitionState state = context.getImage().findPartition(leader.getPartitionId());
             if (state != null && state.minLogStartOffset() > log.getLogStartOffset()) {
                 // A new leader finishes removing deleted records when it commits its epoch.
@@ -175,7 +179,7 @@ public final class OffsetLookupHandler {
             confirmHighWatermark(
                     leader,
                     onError,
-                    () -> onFound.accept(new TimestampLookup.Found(log.getHighWatermark(), -1, leader.getEpoch())));
+                    () -> onFound.accept(new TimestampLookup.Found(leader.getLatestOffset(), -1, leader.getEpoch())));
         } else if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
             confirmHighWatermark(leader, onError, () -> findOffsetByTimestamp(leader, timestamp, onError, onFound));
         } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP

@@ -2,9 +2,12 @@ package io.epochlog.kafka.fetch;
 
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.LeaderResolver;
+import io.epochlog.kafka.session.DivergedPositions;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -22,6 +25,10 @@ final class PartitionFetch {
     /** Null once the result is an error or a divergence. */
     private @Nullable PartitionLeader leader;
 
+    /** The gaps against which the position was checked. */
+    private OffsetGaps gaps = OffsetGaps.NONE;
+
+    private boolean withheld;
     private boolean caughtUp = true;
 
     PartitionFetch(LeaderResolver leaders, @Nullable Topic topic, FetchPartition request) {
@@ -42,8 +49,9 @@ final class PartitionFetch {
         return result;
     }
 
+    /** Returns the offset to read from: a Fetch in a gap continues with the first record after it. */
     long getOffset() {
-        return request.fetchOffset();
+        return gaps.skipForward(request.fetchOffset());
     }
 
     int getMaxBytes() {
@@ -71,7 +79,9 @@ final class PartitionFetch {
     @Nullable
     PartitionLog findReadableLog() {
         PartitionLeader servingLeader = findServingLeader();
-        PartitionLog log = servingLeader == null ? null : servingLeader.getLog();
+        PartitionLog log = servingLeader == null || withheld || !gaps.equals(servingLeader.getGaps())
+                ? null
+                : servingLeader.getLog();
         return log != null && getOffset() >= log.getLogStartOffset() && getOffset() < log.getHighWatermark()
                 ? log
                 : null;
@@ -91,12 +101,14 @@ final class PartitionFetch {
     }
 
     /** P3: decides, as a part of {@code barrier}, whether the consumer has diverged or is out of range. */
-    void checkPosition(CompletionBarrier barrier) {
+    void checkPosition(CompletionBarrier barrier, DivergedPositions divergedPositions) {
         PartitionLeader checkedLeader = leader;
         if (checkedLeader == null) {
             return;
         }
+        gaps = checkedLeader.getGaps();
         if (request.lastFetchedEpoch() < 0) {
+            withholdIfDiverged(checkedLeader, divergedPositions);
             checkRange(checkedLeader, barrier);
             return;
         }
@@ -106,8 +118,8 @@ final class PartitionFetch {
                 refuseAsNotServing();
             } else if (divergence == null) {
                 setError(Errors.OFFSET_NOT_AVAILABLE);
-            } else if (divergence.offset() < getOffset()) {
-                setLogBounds(checkedLeader.getLog());
+            } else if (divergence.offset() < request.fetchOffset()) {
+                setLogBounds(checkedLeader);
                 result.divergingEpoch().setEpoch(divergence.epoch()).setEndOffset(divergence.offset());
                 leader = null;
             } else {
@@ -117,7 +129,9 @@ final class PartitionFetch {
         });
     }
 
-    void setRecords(ByteBuffer batches, long highWatermark) {
+    /** Leaves out gap batches, which would move a client's position into the gap. */
+    void setRecords(ByteBuffer readBatches, long highWatermark) {
+        ByteBuffer batches = gaps.isEmpty() ? readBatches : GapBatches.sliceBeforeGap(readBatches);
         result.setRecords(MemoryRecords.readableRecords(batches));
         caughtUp = BatchHeader.findEndOffset(batches) >= highWatermark;
     }
@@ -136,7 +150,7 @@ final class PartitionFetch {
     void completeResult() {
         PartitionLeader servingLeader = findServingLeader();
         if (servingLeader != null) {
-            setLogBounds(servingLeader.getLog());
+            setLogBounds(servingLeader);
         }
     }
 
@@ -144,6 +158,17 @@ final class PartitionFetch {
         boolean moved = result.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
                 || result.errorCode() == Errors.FENCED_LEADER_EPOCH.code();
         return moved ? leaders.findHint(topic, request.partition()) : null;
+    }
+
+    /** A client that names no leader epoch never validates its position, so it has nothing to wait for. */
+    private void withholdIfDiverged(PartitionLeader checkedLeader, DivergedPositions divergedPositions) {
+        withheld = request.currentLeaderEpoch() >= 0
+                && gaps.isDiverged(request.fetchOffset())
+                && divergedPositions.recordFetch(
+                        checkedLeader.getPartitionId(), request.fetchOffset(), checkedLeader.getEpoch());
+        if (withheld) {
+            checkedLeader.requestNextEpoch();
+        }
     }
 
     /** R10: default clients skip to the log end on OFFSET_OUT_OF_RANGE, so only a confirmed leader answers it. */
@@ -156,7 +181,7 @@ final class PartitionFetch {
             if (!confirmed || !checkedLeader.isServing()) {
                 refuseAsNotServing();
             } else if (isOutOfRange(checkedLeader)) {
-                setLogBounds(checkedLeader.getLog());
+                setLogBounds(checkedLeader);
                 setError(Errors.OFFSET_OUT_OF_RANGE);
             }
             barrier.completePart();
@@ -167,14 +192,16 @@ final class PartitionFetch {
     private boolean isOutOfRange(PartitionLeader checkedLeader) {
         PartitionLog log = checkedLeader.getLog();
         return getOffset() < log.getLogStartOffset()
-                || (getOffset() > log.getLogEndOffset() && checkedLeader.isEpochCommitted());
+                || (getOffset() > Math.max(log.getLogEndOffset(), gaps.getMinRecordOffset())
+                        && checkedLeader.isEpochCommitted());
     }
 
-    private void setLogBounds(PartitionLog log) {
+    private void setLogBounds(PartitionLeader servingLeader) {
+        long latestOffset = servingLeader.getLatestOffset();
         // Without transactions, everything below the high watermark is stable.
-        result.setHighWatermark(log.getHighWatermark())
-                .setLastStableOffset(log.getHighWatermark())
-                .setLogStartOffset(log.getLogStartOffset());
+        result.setHighWatermark(latestOffset)
+                .setLastStableOffset(latestOffset)
+                .setLogStartOffset(servingLeader.getEarliestOffset());
     }
 
     private void refuseAsNotServing() {

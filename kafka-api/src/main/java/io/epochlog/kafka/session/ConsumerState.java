@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one connection's Fetch requests need to know of its earlier requests. Confined to the state thread. */
 public final class ConsumerState {
+    private final DivergedPositions divergedPositions = new DivergedPositions();
     private long responseMs;
     private long pacingIntervalMs;
     private long positionLookupMs = Long.MIN_VALUE;
@@ -41,5 +42,9 @@ public final class ConsumerState {
 
     public void setResumePartition(@Nullable PartitionId partitionId) {
         resumePartition = partitionId;
+    }
+
+    public DivergedPositions getDivergedPositions() {
+        return divergedPositions;
     }
 }

@@ -147,8 +147,9 @@ class FetchTest {
                         topic, Requests.createPosition(0, 10).setLastFetchedEpoch(1))))
                 .hasSize(5);
         assertThat(consumer.fetchPartition(topic, Requests.createPosition(0, 99).setLastFetchedEpoch(3))
-                        .errorCode())
-                .isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
+                        .divergingEpoch())
+                .as("an epoch above the leader's shares no record with its log")
+                .isEqualTo(new FetchResponseData.EpochEndOffset().setEpoch(2).setEndOffset(0));
     }
 
     @Test

@@ -102,7 +102,9 @@ class OffsetLookupTest {
                 .isEqualTo(new EpochEndOffset().setLeaderEpoch(0).setEndOffset(0));
         assertThat(findEpochEnd(client, 1, 1).errorCode()).isEqualTo(Errors.FENCED_LEADER_EPOCH.code());
         assertThat(findEpochEnd(client, 1, 3).errorCode()).isEqualTo(Errors.UNKNOWN_LEADER_EPOCH.code());
-        assertThat(findEpochEnd(client, 3, -1).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
+        assertThat(findEpochEnd(client, 3, -1))
+                .as("an epoch above the leader's shares no record with its log")
+                .isEqualTo(new EpochEndOffset().setLeaderEpoch(2).setEndOffset(0));
         assertThat(findEpochEnd(client, -1, 2).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
     }
 

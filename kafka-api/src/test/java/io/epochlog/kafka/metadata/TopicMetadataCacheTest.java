@@ -93,6 +93,7 @@ class TopicMetadataCacheTest {
                         null,
                         -1,
                         -1,
-                        0));
+                        0,
+                        List.of()));
     }
 }

@@ -4,6 +4,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;
 
@@ -37,4 +38,9 @@ public sealed interface PartitionProposal {
     /** The leader of {@code epoch} reaches none of its followers or has a full disk, and asks that another live ISR member lead. */
     @WireTag(4)
     record HandOver(PartitionId partitionId, int epoch, boolean diskFull) implements PartitionProposal {}
+
+    /** The leader of {@code epoch} asks to lead in a new epoch, which makes consumers validate their positions. */
+    @Since(2)
+    @WireTag(120)
+    record IncrementEpoch(PartitionId partitionId, int epoch) implements PartitionProposal {}
 }

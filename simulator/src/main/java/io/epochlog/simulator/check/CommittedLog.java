@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -32,6 +33,7 @@ public final class CommittedLog {
     /** The history of the latest leader that committed. Unlike the batches, it has no gaps. */
     private final EpochHistory committedHistory = new EpochHistory();
 
+    private final RemovedRecords removedRecords;
     private long endOffset;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
@@ -41,6 +43,7 @@ public final class CommittedLog {
     public CommittedLog(PartitionId partitionId, boolean hasRecordIds) {
         this.partitionId = partitionId;
         this.hasRecordIds = hasRecordIds;
+        removedRecords = new RemovedRecords(partitionId);
     }
 
     /** Returns the highest high watermark of any leader. */
@@ -50,6 +53,20 @@ public final class CommittedLog {
 
     public long getHighestLogStartOffset() {
         return highestLogStartOffset;
+    }
+
+    public RemovedRecords getRemovedRecords() {
+        return removedRecords;
+    }
+
+    /** Returns the offsets of the known records from {@code startOffset} up to {@code limitOffset}. */
+    public LongStream streamRecordOffsets(long startOffset, long limitOffset) {
+        return recordIdsByOffset.subMap(startOffset, Math.max(startOffset, limitOffset)).keySet().stream()
+                .mapToLong(Long::longValue);
+    }
+
+    public boolean hasRecordsBetween(long startOffset, long limitOffset) {
+        return streamRecordOffsets(startOffset, limitOffset).findFirst().isPresent();
     }
 
     public int getForcedEpoch() {
@@ -75,8 +92,7 @@ public final class CommittedLog {
 
     /** Checks that the leader of an epoch after a deletion exposes no deleted record. */
     public void checkDeletion(int brokerId, PartitionLog log) {
-        if (forcedEpoch < 0
-                && log.getEndPosition().epoch() > deletionEpoch
+        if (log.getEndPosition().epoch() > deletionEpoch
                 && log.getLogStartOffset() < Math.min(deletedOffset, log.getHighWatermark())) {
             throw createViolation(
                     "deletion",
@@ -121,6 +137,9 @@ public final class CommittedLog {
     public void applyForcedElection(int epoch, PartitionLog leaderLog) {
         forcedEpoch = epoch;
         endOffset = Math.min(endOffset, findCommonEndOffset(leaderLog));
+        batchesByOffset.tailMap(endOffset).values().stream()
+                .filter(Batch::hasRecords)
+                .forEach(batch -> removedRecords.addBatch(batch.bytes(), epoch));
         batchesByOffset.tailMap(endOffset).clear();
         recordIdsByOffset.tailMap(endOffset).values().forEach(offsetsByRecordId::remove);
         recordIdsByOffset.tailMap(endOffset).clear();
@@ -178,6 +197,9 @@ public final class CommittedLog {
     }
 
     private void addBatch(long baseOffset, Batch batch, String source) {
+        if (batch.hasRecords()) {
+            removedRecords.checkNoOffsetIsReused(batch.bytes(), source);
+        }
         batchesByOffset.put(baseOffset, batch);
         if (hasRecordIds) {
             for (Record record :
@@ -207,5 +229,9 @@ public final class CommittedLog {
                 .reduce(limit, Math::min);
     }
 
-    private record Batch(int epoch, long endOffset, ByteBuffer bytes) {}
+    private record Batch(int epoch, long endOffset, ByteBuffer bytes) {
+        boolean hasRecords() {
+            return bytes.limit() > BatchHeader.SIZE_BYTES;
+        }
+    }
 }

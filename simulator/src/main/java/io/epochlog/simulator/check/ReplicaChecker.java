@@ -211,6 +211,7 @@ public final class ReplicaChecker {
                 checkedLogStartOffset = log.getLogStartOffset();
                 deletionChecker.checkLogStart(name, log);
             }
+            committed.getRemovedRecords().recordLogStart(log);
             // After a forced election, an epoch can commit at a high watermark that the leader had before.
             int commitEpoch = leader != null && leader.isEpochCommitted() ? leader.getEpoch() : -1;
             if (newEnd.equals(end)

@@ -8,6 +8,7 @@ import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.client.SimulatedClient.KnownLeader;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -30,8 +31,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A consumer of one partition that checks P2 and P3. It validates its position either as stock clients do, by
- * OffsetForLeaderEpoch in one round, or by {@code lastFetchedEpoch}. At times it reads again from the log start.
+ * A consumer of one partition that checks P2 and P3. At times it reads again from the log start.
  */
 public final class ConsumerActor extends ClientActor {
     private static final Set<Errors> RETRIABLE_ERRORS = Set.of(
@@ -44,9 +44,9 @@ public final class ConsumerActor extends ClientActor {
 
     private final PartitionId partitionId;
     private final CommittedLog committed;
-    private final boolean validatesByFetch;
+    private final PositionValidation validation;
 
-    /** The epoch of each consumed record, contiguous up to the position. */
+    /** The epoch of each consumed record, up to the position. */
     private final NavigableMap<Long, Integer> consumedEpochs = new TreeMap<>();
 
     private long position;
@@ -55,17 +55,25 @@ public final class ConsumerActor extends ClientActor {
     private long lastProgressMs;
     private long divergenceCount;
 
-    public ConsumerActor(SimulatedCluster cluster, Topic topic, PartitionId partitionId, CommittedLog committed) {
+    public ConsumerActor(
+            SimulatedCluster cluster,
+            Topic topic,
+            PartitionId partitionId,
+            CommittedLog committed,
+            PositionValidation validation) {
         super(cluster, topic);
         this.partitionId = partitionId;
         this.committed = committed;
-        validatesByFetch = simulation.getRandom().nextBoolean();
+        this.validation = validation;
         sendNextRequest();
     }
 
     @Override
     public boolean isDone() {
-        return position == committed.getEndOffset();
+        return isGap(position, committed.getEndOffset())
+                && (position <= committed.getEndOffset()
+                        || validation == PositionValidation.NEVER
+                        || positionEpoch < 0);
     }
 
     @Override
@@ -79,19 +87,32 @@ public final class ConsumerActor extends ClientActor {
 
     @Override
     public String toString() {
-        return "consumer of partition=" + partitionId + " at position=" + position + " of " + committed.getEndOffset();
+        return "consumer with validation=" + validation + " of partition=" + partitionId + " at position=" + position
+                + " of " + committed.getEndOffset();
     }
 
     private void sendNextRequest() {
         KnownLeader leader = client.findLeader(partitionId.index());
         int choice = simulation.getRandom().nextInt(100);
+        if (validation == PositionValidation.AFTER_EPOCH_INCREASE
+                && faultsActive
+                && leader != null
+                && validatedEpoch != leader.epoch()
+                && choice % 2 == 0) {
+            // The application was stopped during the election, and resumes from its stored position.
+            client.closeConnections();
+            validatedEpoch = leader.epoch();
+        }
         if (leader == null) {
             retry();
         } else if (choice < 8) {
             checkLatestOffset(leader);
         } else if (choice < 10 && faultsActive) {
             resetPosition(leader);
-        } else if (!validatesByFetch && positionEpoch >= 0 && validatedEpoch != leader.epoch()) {
+        } else if (validation != PositionValidation.IN_FETCH
+                && validation != PositionValidation.NEVER
+                && positionEpoch >= 0
+                && validatedEpoch != leader.epoch()) {
             validatePosition(leader);
         } else {
             fetchRecords(leader);
@@ -115,7 +136,7 @@ public final class ConsumerActor extends ClientActor {
         listOffset(leader, ListOffsetsRequest.LATEST_TIMESTAMP, offset -> {
             if (forcedEpochBefore == committed.getForcedEpoch()
                     && committed.coversEpoch(leader.epoch())
-                    && (offset < committedBefore || offset > committed.getEndOffset())) {
+                    && (!isGap(offset, committedBefore) || offset > committed.getEndOffset())) {
                 throw committed.createViolation(
                         "P3",
                         "latest offset=" + offset + " although offset=" + committedBefore + " was committed before");
@@ -173,8 +194,8 @@ public final class ConsumerActor extends ClientActor {
                                 topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits()))
                         .setPartitions(List.of(new FetchRequestData.FetchPartition()
                                 .setPartition(partitionId.index())
-                                .setCurrentLeaderEpoch(leader.epoch())
-                                .setLastFetchedEpoch(validatesByFetch ? positionEpoch : -1)
+                                .setCurrentLeaderEpoch(validation == PositionValidation.NEVER ? -1 : leader.epoch())
+                                .setLastFetchedEpoch(validation == PositionValidation.IN_FETCH ? positionEpoch : -1)
                                 .setFetchOffset(position)
                                 .setPartitionMaxBytes(simulation.getRandom().nextInt(100, 20_000))))));
         client.sendRequest(leader.brokerId(), request, 17, new FetchAttempt(leader));
@@ -187,15 +208,15 @@ public final class ConsumerActor extends ClientActor {
             return;
         }
         PartitionLog log = leadership.getLog();
-        long expectedOffset = position;
+        long firstKnownOffset = consumedEpochs.firstKey();
+        long expectedOffset = firstKnownOffset;
         for (Map.Entry<Long, Integer> record : consumedEpochs.descendingMap().entrySet()) {
             if (record.getKey() < log.getLogEndOffset()
                     && log.getEpochHistory().findEpochAt(record.getKey()) == record.getValue()) {
+                expectedOffset = record.getKey() + 1;
                 break;
             }
-            expectedOffset = record.getKey();
         }
-        long firstKnownOffset = consumedEpochs.firstKey();
         if (Math.max(offset, firstKnownOffset) != expectedOffset
                 || (offset < position && committed.getForcedEpoch() < 0)) {
             throw committed.createViolation(
@@ -203,6 +224,25 @@ public final class ConsumerActor extends ClientActor {
                     this + " with epoch=" + positionEpoch + " was told to continue at offset=" + offset
                             + ", but agrees with history="
                             + log.getEpochHistory().getEntries() + " up to offset=" + expectedOffset);
+        }
+    }
+
+    /** Returns whether the range is empty, or a forced election can have left it without records. */
+    private boolean isGap(long startOffset, long endOffset) {
+        return startOffset >= endOffset
+                || (committed.getForcedEpoch() >= 0 && !committed.hasRecordsBetween(startOffset, endOffset));
+    }
+
+    /** P3: also a consumer that is never told of a divergence has received every record below its position. */
+    private void checkNoRecordIsMissed() {
+        if (committed.getForcedEpoch() >= 0 && !consumedEpochs.isEmpty()) {
+            committed
+                    .streamRecordOffsets(consumedEpochs.firstKey(), position)
+                    .filter(offset -> !consumedEpochs.containsKey(offset))
+                    .findFirst()
+                    .ifPresent(offset -> {
+                        throw committed.createViolation("P3", this + " has missed the record at offset=" + offset);
+                    });
         }
     }
 
@@ -272,8 +312,7 @@ public final class ConsumerActor extends ClientActor {
                 return;
             }
             if (error != Errors.NONE) {
-                boolean outOfRange = position < committed.getHighestLogStartOffset()
-                        || (positionEpoch < 0 && committed.getForcedEpoch() >= 0);
+                boolean outOfRange = position < committed.getHighestLogStartOffset();
                 if (error != Errors.OFFSET_OUT_OF_RANGE || !outOfRange) {
                     throw committed.createViolation("P3", ConsumerActor.this + " got error=" + error);
                 }
@@ -283,7 +322,10 @@ public final class ConsumerActor extends ClientActor {
                         leader,
                         Math.min(position, partition.divergingEpoch().endOffset()));
             } else if (batches.hasRemaining()) {
-                checkAgreement(broker, leader, position);
+                if (validation != PositionValidation.NEVER) {
+                    checkAgreement(broker, leader, position);
+                }
+                checkNoRecordIsMissed();
                 checkBatches(broker, batches, partition.highWatermark());
             }
         }
@@ -304,6 +346,7 @@ public final class ConsumerActor extends ClientActor {
                 }
                 MemoryRecords.readableRecords(getBatches(partition)).batches().forEach(batch -> {
                     positionEpoch = batch.partitionLeaderEpoch();
+                    position = Math.max(position, batch.baseOffset());
                     while (position < batch.nextOffset()) {
                         consumedEpochs.put(position++, positionEpoch);
                     }
@@ -318,7 +361,10 @@ public final class ConsumerActor extends ClientActor {
             for (int index = batches.position();
                     index < batches.limit();
                     index += BatchHeader.getBatchSize(batches, index)) {
-                if (BatchHeader.getBaseOffset(batches, index) > expectedOffset
+                if (GapBatches.isGapBatch(batches, index)) {
+                    throw committed.createViolation("P3", "a fetch returned a gap batch at offset=" + expectedOffset);
+                }
+                if (!isGap(expectedOffset, BatchHeader.getBaseOffset(batches, index))
                         || BatchHeader.getEndOffset(batches, index) <= expectedOffset) {
                     throw committed.createViolation("P3", "a fetch skipped or repeated offset=" + expectedOffset);
                 }

@@ -6,6 +6,7 @@ import io.epochlog.testkit.Simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -39,6 +40,12 @@ public final class SimulatedClient {
     /** Sets whether messages are sometimes delayed by seconds, and connections sometimes reset. */
     public void setUnreliable(boolean unreliable) {
         this.unreliable = unreliable;
+    }
+
+    /** Ends every connection, as a restart of the application does. */
+    public void closeConnections() {
+        new TreeMap<>(connections).values().forEach(BrokerConnection::abort);
+        connections.clear();
     }
 
     /** Like stock clients, prefers a broker whose connection has not just failed. */

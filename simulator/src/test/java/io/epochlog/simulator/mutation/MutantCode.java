@@ -4,6 +4,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.SequenceCheck;
@@ -75,5 +76,9 @@ public final class MutantCode {
         return check instanceof SequenceCheck.Duplicate(long baseOffset) && baseOffset >= log.getHighWatermark()
                 ? new SequenceCheck.Next()
                 : check;
+    }
+
+    public static List<OffsetGap> addNoGap(PartitionState state, int epoch) {
+        return state.offsetGaps();
     }
 }

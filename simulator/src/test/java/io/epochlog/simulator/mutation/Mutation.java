@@ -50,6 +50,20 @@ enum Mutation {
             Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
     DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(
             Patch.redirectCall("replication.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),
+    FORCED_ELECTION_REUSES_OFFSETS(
+            Patch.redirectCall("controller.PartitionTransitions#changeLeader -> addGap", "addNoGap")),
+    FORCED_LEADER_KEEPS_DIVERGED_TAIL(
+            Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false)),
+    DIVERGED_POSITION_IS_NOT_WITHHELD(
+            Patch.overrideResult("kafka.fetch.PartitionFetch#withholdIfDiverged -> isDiverged", false)),
+    R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED(
+            Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
+    /** With the truncation to the lineage, a second forced election cannot restore the deleted records. */
+    FORCED_ELECTION_FORGETS_DELETION(
+            Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false),
+            Patch.replaceCall(
+                    "controller.PartitionTransitions#startEpoch -> getMinRecordOffset",
+                    (code, _) -> code.pop().lconst_0())),
     LINEAGE_IGNORED(Patch.overrideResult("replication.DivergenceLookup#searchLineage -> isEmpty", true));
 
     final List<Patch> patches;

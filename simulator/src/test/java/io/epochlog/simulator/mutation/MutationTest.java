@@ -61,7 +61,8 @@ final class MutationTest {
         return Optional.ofNullable(MUTANTS.findFailure(seed)).map(failure -> {
             String message = failure.lines().findFirst().orElseThrow();
             String check = message.split("[ :]", -1)[0];
-            return new Detection(seed, check.matches("P\\d|progress") ? check : "invariant", message);
+            return new Detection(
+                    seed, check.matches("P\\d|progress|deletion|quarantine") ? check : "invariant", message);
         });
     }
 

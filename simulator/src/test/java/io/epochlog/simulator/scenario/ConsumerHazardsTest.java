@@ -63,7 +63,7 @@ final class ConsumerHazardsTest {
         scenario.startBrokers(B, C);
         scenario.waitUntil(scenario.cluster::isHealthy);
         scenario.commitRecords(A, 10);
-        scenario.awaitLog("1:[0,10) 3:[10,20)", A, B, C);
+        scenario.awaitLog("1:[0,5) 3:[5,1000000000015)", A, B, C);
 
         LogPosition divergence = new LogPosition(firstEpoch, 5);
         assertThat(scenario.connectClient(A).findEpochEnd(consumerEpoch)).isEqualTo(divergence.toString());

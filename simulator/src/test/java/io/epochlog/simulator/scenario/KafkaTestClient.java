@@ -105,8 +105,13 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     String fetchRecords(long offset, int lastFetchedEpoch) {
+        return fetchRecords(offset, lastFetchedEpoch, -1);
+    }
+
+    String fetchRecords(long offset, int lastFetchedEpoch, int currentLeaderEpoch) {
         var position = new FetchRequestData.FetchPartition()
                 .setFetchOffset(offset)
+                .setCurrentLeaderEpoch(currentLeaderEpoch)
                 .setLastFetchedEpoch(lastFetchedEpoch)
                 .setPartitionMaxBytes(1 << 20);
         Uuid topicId =

@@ -88,7 +88,17 @@ final class ScriptedController {
             records.add(new MetadataRecord.PutPartition(
                     partitionId,
                     new PartitionState(
-                            REPLICAS, List.of(), isr.getFirst(), epoch, version, isr, null, lastForcedEpoch, -1, 0)));
+                            REPLICAS,
+                            List.of(),
+                            isr.getFirst(),
+                            epoch,
+                            version,
+                            isr,
+                            null,
+                            lastForcedEpoch,
+                            -1,
+                            0,
+                            List.of())));
         }
         commitRecords(records);
     }
@@ -156,7 +166,8 @@ final class ScriptedController {
                         lastStart,
                         state.lastForcedEpoch(),
                         -1,
-                        0))));
+                        0,
+                        List.of()))));
     }
 
     private void commitRecords(List<MetadataRecord> records) {

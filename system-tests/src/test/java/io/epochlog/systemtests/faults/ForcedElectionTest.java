@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.epochlog.bench.verify.ViolationKind;
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
@@ -82,8 +83,10 @@ class ForcedElectionTest {
                             "--accept-data-loss")
                     .assertSuccess();
             cluster.startCluster();
-            assertThat(clients.produceRecords(TOPIC, 10).getFirst().offset()).isEqualTo(5 + tailLength);
+            assertThat(clients.produceRecords(TOPIC, 10).getFirst().offset())
+                    .isBetween(OffsetGap.OFFSET_INCREMENT + 5, OffsetGap.OFFSET_INCREMENT + 8);
             List<LogRecord> log = clients.readTopic(TOPIC);
+            assertThat(log).as("the log without the uncommitted tail").hasSize(15);
             assertThat(log.subList(0, 5)).isEqualTo(sharedRecords);
 
             for (KafkaConsumer<String, String> consumer : consumers) {

@@ -1,0 +1,21 @@
+package io.epochlog.metadata;
+
+/**
+ * The offsets that a forced election leaves unused, so that no offset ever names two records. Many clients send no epoch,
+ * and would miss new records below their position.
+ *
+ * @param epoch the forced election's epoch
+ * @param startOffset where the first epoch at or above {@code epoch} starts in the lineage of the last started epoch;
+ *     equal to {@code endOffset} until there is one
+ * @param endOffset the minimum offset of a record of {@code epoch} or a later epoch
+ * @param deletedOffset an operator had deleted the records below this offset before the election, so they are not restored
+ *     from quarantine
+ */
+public record OffsetGap(int epoch, long startOffset, long endOffset, long deletedOffset) {
+    /** More records than any epoch holds. */
+    public static final long OFFSET_INCREMENT = 1_000_000_000_000L;
+
+    public OffsetGap withStartOffset(long newStartOffset) {
+        return new OffsetGap(epoch, newStartOffset, endOffset, deletedOffset);
+    }
+}

@@ -1,0 +1,62 @@
+package io.epochlog.metadata;
+
+import java.util.List;
+
+/** Offset arithmetic over a partition's gaps. They are in epoch order, and can overlap or be adjacent. */
+public record OffsetGaps(List<OffsetGap> gaps) {
+    public static final OffsetGaps NONE = new OffsetGaps(List.of());
+
+    public boolean isEmpty() {
+        return gaps.isEmpty();
+    }
+
+    /** Returns the lowest offset that a new record may have. */
+    public long getMinRecordOffset() {
+        return gaps.isEmpty() ? 0 : gaps.getLast().endOffset();
+    }
+
+    /** Returns the first offset from {@code offset} on that is in no gap. */
+    public long skipForward(long offset) {
+        long result = offset;
+        for (int index = 0; index < gaps.size(); index++) {
+            OffsetGap gap = gaps.get(index);
+            if (gap.startOffset() <= result && result < gap.endOffset()) {
+                result = gap.endOffset();
+            }
+        }
+        return result;
+    }
+
+    /** Returns the lowest position that has the same records before it as {@code offset}. */
+    public long skipBackward(long offset) {
+        long result = offset;
+        for (int index = gaps.size() - 1; index >= 0; index--) {
+            OffsetGap gap = gaps.get(index);
+            if (gap.startOffset() < result && result <= gap.endOffset()) {
+                result = gap.startOffset();
+            }
+        }
+        return result;
+    }
+
+    /** Returns whether {@code position} is past the start of a gap, where only a removed record can have led a consumer. */
+    public boolean isDiverged(long position) {
+        return skipForward(position) > position && skipBackward(position) < position;
+    }
+
+    /** Returns {@code endOffset - startOffset} without the offsets in gaps. */
+    public long countRecords(long startOffset, long endOffset) {
+        return countRecordsBelow(endOffset) - countRecordsBelow(startOffset);
+    }
+
+    private long countRecordsBelow(long offset) {
+        long recordCount = offset;
+        long previousEndOffset = 0;
+        for (OffsetGap gap : gaps) {
+            recordCount -=
+                    Math.max(0, Math.min(offset, gap.endOffset()) - Math.max(gap.startOffset(), previousEndOffset));
+            previousEndOffset = gap.startOffset() < gap.endOffset() ? gap.endOffset() : previousEndOffset;
+        }
+        return recordCount;
+    }
+}

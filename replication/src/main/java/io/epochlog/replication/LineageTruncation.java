@@ -1,0 +1,99 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.storage.PartitionLog;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes the records of a log that are outside the lineage of the partition's last started epoch, where no leader can
+ * tell it what to remove: before the log leads after a forced election, and before it is deleted because it has left the
+ * assignment. Records that may have been committed go to quarantine (R9). Confined to the state thread.
+ *
+ * <p>The evidence for the removal is the controller's committed lineage.
+ */
+final class LineageTruncation implements Role {
+    private static final Logger LOG = LoggerFactory.getLogger(LineageTruncation.class);
+    private static final long RETRY_INTERVAL_MS = 100;
+
+    private final ReplicationContext context;
+    private final Replica replica;
+    private final PartitionLog log;
+    private final PartitionState state;
+    private final Runnable onDurable;
+    private boolean closed;
+
+    /** {@code onDurable} never runs inside {@link #start}, nor after {@link #close}. */
+    LineageTruncation(ReplicationContext context, Replica replica, PartitionState state, Runnable onDurable) {
+        this.context = context;
+        this.replica = replica;
+        this.state = state;
+        this.onDurable = onDurable;
+        log = replica.getLog();
+    }
+
+    /**
+     * Returns whether {@code log} has not joined an epoch since the last forced election. It can then hold an uncommitted
+     * tail at offsets where consumers have read other records.
+     */
+    static boolean isRequiredToLead(PartitionLog log, PartitionState state) {
+        return state.lastStart() != null && log.getEpochHistory().getLastEpoch() < state.lastForcedEpoch();
+    }
+
+    /** Returns whether {@code log} can hold the only copy of records that an election removed. */
+    static boolean isRequiredToDelete(PartitionLog log, PartitionState state) {
+        return state.lastStart() != null
+                && log.getLogStartOffset() < log.getLogEndOffset()
+                && state.requiresQuarantine(log.getEpochHistory().findEpochAt(log.getLogStartOffset()));
+    }
+
+    @Override
+    public int getEpoch() {
+        return state.epoch();
+    }
+
+    @Override
+    public void close(int knownEpoch) {
+        closed = true;
+    }
+
+    void start() {
+        if (!closed) {
+            new DivergenceLookup(context, log, this::handleDivergence)
+                    .start(Objects.requireNonNull(state.lastStart()).epoch());
+        }
+    }
+
+    private void handleDivergence(@Nullable LogPosition divergence) {
+        if (closed) {
+            return;
+        }
+        if (divergence == null) {
+            context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
+        } else if (divergence.equals(log.getEndPosition())) {
+            completeWhenDurable();
+        } else {
+            LOG.info(
+                    "Truncating partition={} from {} to {}, where it leaves the lineage of {}",
+                    log.getPartitionId(),
+                    log.getEndPosition(),
+                    divergence,
+                    state.lastStart());
+            context.metrics().truncations.increment();
+            context.metrics().committedTruncations.add(divergence.offset() < log.getHighWatermark() ? 1 : 0);
+            replica.truncateLog(divergence, state, this::completeWhenDurable);
+        }
+    }
+
+    /** Otherwise a power loss could restore the removed tail after the controller has recorded a start below it. */
+    private void completeWhenDurable() {
+        context.store().awaitDurable(() -> {
+            if (!closed) {
+                onDurable.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,133 @@
+package io.epochlog.simulator;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.testkit.SimulatedNetwork;
+import io.epochlog.testkit.Simulation;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Forces the election of a replica that is behind, with what an operator may do around that: delete records before it,
+ * and afterwards replace the failed replicas or force the election of one of them.
+ */
+final class ForcedElectionFault {
+    private static final int ATTEMPT_COUNT = 3;
+    private static final int MAX_ABSENCE_MS = 4_000;
+
+    private final SimulatedCluster cluster;
+    private final OperatorActions operator;
+    private final PartitionId partitionId;
+    private final BooleanSupplier areFaultsActive;
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+
+    ForcedElectionFault(
+            SimulatedCluster cluster,
+            OperatorActions operator,
+            PartitionId partitionId,
+            BooleanSupplier areFaultsActive) {
+        this.cluster = cluster;
+        this.operator = operator;
+        this.partitionId = partitionId;
+        this.areFaultsActive = areFaultsActive;
+        simulation = cluster.getSimulation();
+        network = simulation.getNetwork();
+        random = simulation.getRandom();
+    }
+
+    void start() {
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        if (state == null) {
+            return;
+        }
+        int leaderId = state.leader() == null ? -1 : state.leader().brokerId();
+        int survivorId = leaderId >= 0 && random.nextBoolean() ? leaderId : pickBrokerId(state.replicas());
+        if (survivorId == leaderId) {
+            // H24: its uncommitted tail overlaps the epoch that the others begin, and that consumers read.
+            scheduleStep(random.nextInt(200, 600), simulation.getNode(survivorId)::kill);
+            scheduleStep(900, () -> cluster.startNode(survivorId));
+        }
+        cluster.getBrokerIds().forEach(peerId -> network.partition(survivorId, peerId));
+        int electionDelayMs = random.nextInt(1_000, 2_000);
+        if (random.nextInt(3) == 0) {
+            scheduleStep(electionDelayMs - random.nextLong(50), () -> operator.deleteRecords(partitionId));
+        }
+        scheduleStep(electionDelayMs, () -> requestElection(state.replicas(), survivorId, ATTEMPT_COUNT));
+    }
+
+    /** Kills the other replicas and sends the request, and repeats both while the controller refuses it. */
+    private void requestElection(List<Integer> replicas, int survivorId, int attemptCount) {
+        List<Integer> failedIds =
+                replicas.stream().filter(id -> id != survivorId).toList();
+        failedIds.forEach(id -> simulation.getNode(id).kill());
+        network.unblockAllLinks();
+        ControllerRequest request =
+                new ControllerRequest.ForceElection(partitionId, random.nextBoolean() ? survivorId : -1);
+        scheduleStep(
+                random.nextInt(20, 300),
+                () -> cluster.sendRequest(survivorId, request, reply -> {
+                    cluster.getTimeline()
+                            .recordEvent(partitionId, "forced election of broker=" + survivorId + ": " + reply);
+                    if (!(reply instanceof ControllerReply.Failure)) {
+                        scheduleStep(0, () -> handleElection(replicas, survivorId, failedIds));
+                    } else if (attemptCount > 1) {
+                        scheduleStep(0, () -> requestElection(replicas, survivorId, attemptCount - 1));
+                    }
+                }));
+    }
+
+    private void handleElection(List<Integer> replicas, int survivorId, List<Integer> failedIds) {
+        List<Integer> remainingIds = cluster.getBrokerIds().stream()
+                .filter(id -> !failedIds.contains(id))
+                .toList();
+        if (remainingIds.size() >= PartitionState.MIN_REPLICA_COUNT && random.nextInt(4) > 0) {
+            if (random.nextBoolean()) {
+                sendRequest(survivorId, new ControllerRequest.Reassign(partitionId, remainingIds));
+            } else {
+                failedIds.forEach(id -> sendRequest(survivorId, new ControllerRequest.Decommission(id)));
+            }
+            isolateUntilReplaced(failedIds, simulation.getNowMs() + MAX_ABSENCE_MS);
+        } else if (random.nextInt(3) == 0) {
+            // The second survivor still has the log that the first election gave up.
+            int secondSurvivorId = pickBrokerId(failedIds);
+            network.partition(survivorId, secondSurvivorId);
+            failedIds.forEach(cluster::startNode);
+            scheduleStep(random.nextInt(1_000), () -> requestElection(replicas, secondSurvivorId, ATTEMPT_COUNT));
+        }
+    }
+
+    private void isolateUntilReplaced(List<Integer> failedIds, long deadlineMs) {
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        if (simulation.getNowMs() >= deadlineMs
+                || (state != null && Collections.disjoint(state.replicas(), failedIds))) {
+            network.unblockAllLinks();
+            return;
+        }
+        failedIds.forEach(id -> cluster.listNodeIds().forEach(peerId -> network.partition(id, peerId)));
+        scheduleStep(50, () -> isolateUntilReplaced(failedIds, deadlineMs));
+    }
+
+    private void sendRequest(int brokerId, ControllerRequest request) {
+        cluster.sendRequest(
+                brokerId, request, reply -> cluster.getTimeline().recordEvent(partitionId, request + ": " + reply));
+    }
+
+    /** Runs {@code step} after {@code delayMs}, unless the faults have ended by then. */
+    private void scheduleStep(long delayMs, Runnable step) {
+        simulation.scheduleMs(delayMs, () -> {
+            if (areFaultsActive.getAsBoolean()) {
+                step.run();
+            }
+        });
+    }
+
+    private int pickBrokerId(List<Integer> brokerIds) {
+        return brokerIds.get(random.nextInt(brokerIds.size()));
+    }
+}

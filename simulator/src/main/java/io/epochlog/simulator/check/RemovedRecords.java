@@ -1,0 +1,91 @@
+package io.epochlog.simulator.check;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.StoreInspector;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The committed records of one partition that forced elections removed. Their offsets stay unused, and a copy survives (R9). */
+public final class RemovedRecords {
+    private final PartitionId partitionId;
+    private final NavigableMap<Long, RemovedBatch> batchesByOffset = new TreeMap<>();
+
+    /** The highest log start of any log, by the last epoch of that log. */
+    private final NavigableMap<Integer, Long> logStartsByEpoch = new TreeMap<>();
+
+    RemovedRecords(PartitionId partitionId) {
+        this.partitionId = partitionId;
+    }
+
+    /** Requires each removed batch in the quarantine of one of {@code disks}, unless it expired or was deleted first. */
+    public void checkQuarantines(List<SimulatedDisk> disks) {
+        if (batchesByOffset.isEmpty()) {
+            return;
+        }
+        Set<ByteBuffer> quarantinedBatches = new HashSet<>();
+        disks.forEach(disk -> readQuarantine(disk, quarantinedBatches));
+        batchesByOffset.forEach((offset, batch) -> {
+            boolean expired = logStartsByEpoch.headMap(batch.forcedEpoch()).values().stream()
+                    .anyMatch(logStart -> logStart >= batch.getEndOffset());
+            if (!expired && !quarantinedBatches.contains(batch.bytes())) {
+                throw new PromiseViolation(
+                        "quarantine",
+                        partitionId,
+                        "no disk has the committed batch at offset=" + offset + " that forcedEpoch="
+                                + batch.forcedEpoch() + " removed");
+            }
+        });
+    }
+
+    void addBatch(ByteBuffer batch, int forcedEpoch) {
+        batchesByOffset.put(BatchHeader.getBaseOffset(batch, 0), new RemovedBatch(batch, forcedEpoch));
+    }
+
+    void recordLogStart(PartitionLog log) {
+        if (log.getLogStartOffset() > 0) {
+            logStartsByEpoch.merge(log.getEpochHistory().getLastEpoch(), log.getLogStartOffset(), Math::max);
+        }
+    }
+
+    void checkNoOffsetIsReused(ByteBuffer batch, String source) {
+        Map.Entry<Long, RemovedBatch> removed = batchesByOffset.lowerEntry(BatchHeader.getEndOffset(batch, 0));
+        if (removed != null && removed.getValue().getEndOffset() > BatchHeader.getBaseOffset(batch, 0)) {
+            throw new PromiseViolation(
+                    "P3",
+                    partitionId,
+                    source + " reuses offset=" + removed.getKey() + ", whose record forcedEpoch="
+                            + removed.getValue().forcedEpoch() + " removed");
+        }
+    }
+
+    private void readQuarantine(SimulatedDisk disk, Set<ByteBuffer> batches) {
+        for (String path : disk.listFiles("quarantine/")) {
+            try {
+                if (path.endsWith(partitionId + ".batches")) {
+                    StoreInspector.visitQuarantinedBatches(disk.openForReading(path, false), path, batch -> {
+                        batches.add(batch);
+                        return true;
+                    });
+                }
+            } catch (IOException _) {
+                // A crash tore this file before the truncation, so a later file has its batches.
+            }
+        }
+    }
+
+    private record RemovedBatch(ByteBuffer bytes, int forcedEpoch) {
+        long getEndOffset() {
+            return BatchHeader.getEndOffset(bytes, 0);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.epochlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.StoreInspector;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In each case A and B have committed offsets 0 to 7, and C, which holds 0 to 2, is forced to lead. */
+final class ForcedElectionScenarioTest {
+    private static final int A = Scenario.A;
+    private static final int B = Scenario.B;
+    private static final int C = Scenario.C;
+    private static final List<Integer> REPLACEMENT = List.of(C, 3, 4);
+    private static final long GAP_END = OffsetGap.OFFSET_INCREMENT;
+    private static final String NEW_RECORDS = "offsets=" + List.of(GAP_END, GAP_END + 1);
+
+    private final ClusterScenario scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+    private final int firstEpoch = scenario.getState().epoch();
+
+    @BeforeEach
+    void commitRecordsWithoutC() {
+        scenario.commitRecords(A, 3);
+        scenario.awaitLog("1:[0,3)", A, B, C);
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 5);
+    }
+
+    @Test
+    void consumerWithoutEpochsReceivesEveryNewRecord() {
+        forceElection(2, C, A, B);
+        recoverBrokers(A, B);
+        KafkaTestClient client = scenario.connectClient(C);
+        assertThat(client.fetchRecords(8, -1)).isEqualTo("offsets=[]");
+        assertThat(client.listLatestOffset()).isEqualTo("offset=3");
+
+        scenario.commitRecords(C, 2);
+
+        assertThat(client.fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2]");
+        assertThat(List.of(3L, 8L, GAP_END - 1, GAP_END))
+                .extracting(offset -> client.fetchRecords(offset, -1))
+                .containsOnly(NEW_RECORDS);
+        assertThat(client.fetchRecords(GAP_END + 3, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
+        scenario.awaitLog("1:[0,3) 2:[3," + (GAP_END + 2) + ")", A, B, C);
+    }
+
+    @Test
+    void divergedPositionIsWithheldUntilTheNextEpoch() {
+        forceElection(2, C, A, B);
+        recoverBrokers(A, B);
+        scenario.commitRecords(C, 2);
+        KafkaTestClient client = scenario.connectClient(C);
+        int forcedEpoch = scenario.getState().epoch();
+        assertThat(client.fetchRecords(3, -1, forcedEpoch))
+                .as("the gap's start has not diverged")
+                .isEqualTo(NEW_RECORDS);
+
+        fetchUntilNextEpoch(client);
+        assertThat(client.findEpochEnd(firstEpoch)).isEqualTo(new LogPosition(firstEpoch, 3).toString());
+
+        long startMs = scenario.simulation.getNowMs();
+        fetchUntilNextEpoch(client);
+        assertThat(scenario.simulation.getNowMs() - startMs)
+                .as("ms between requested epochs")
+                .isGreaterThan(900);
+        assertThat(client.findEpochEnd(forcedEpoch))
+                .as("an answer that confirms the position")
+                .isEqualTo(new LogPosition(forcedEpoch, GAP_END + 2).toString());
+        assertThat(client.fetchRecords(8, -1, scenario.getState().epoch())).isEqualTo(NEW_RECORDS);
+    }
+
+    @Test
+    void nextLeaderFillsTheGap() {
+        forceElection(2, C, A, B);
+        recoverBrokers(A, B);
+        scenario.getNode(C).kill();
+        scenario.awaitLeader(3, A);
+
+        scenario.commitRecords(A, 2);
+
+        assertThat(scenario.connectClient(A).fetchRecords(8, -1)).isEqualTo(NEW_RECORDS);
+    }
+
+    @Test
+    void secondForcedElectionSkipsTheOffsetsOfTheFirst() {
+        forceElection(2, C, A, B);
+        scenario.startBrokers(B);
+        scenario.waitUntil(() -> scenario.isEpochCommitted(C, Scenario.PARTITION_ID));
+        scenario.commitRecords(C, 2);
+
+        forceElection(3, A, B, C);
+        recoverBrokers(B, C);
+        scenario.commitRecords(A, 1);
+
+        KafkaTestClient client = scenario.connectClient(A);
+        assertThat(List.of(3L, 8L, GAP_END + 2))
+                .extracting(offset -> client.fetchRecords(offset, -1))
+                .containsOnly("offsets=[" + 2 * GAP_END + "]");
+        assertThat(scenario.getState().getGaps().countRecords(0, scenario.getHighWatermark(A)))
+                .isEqualTo(4);
+    }
+
+    @Test
+    void deletedRecordsStayDeletedAfterTwoForcedElections() {
+        scenario.partitionNode(B, List.of(A));
+        assertThat(scenario.callController(
+                        A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6)))
+                .isInstanceOf(ControllerReply.Success.class);
+        assertThat(scenario.getLog(B).getLogStartOffset()).isZero();
+        forceElection(2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+
+        forceElection(3, B, C);
+        assertThat(scenario.connectClient(B).fetchRecords(4, -1)).isEqualTo("offsets=[]");
+        recoverBrokers(A, C);
+
+        assertThat(scenario.connectClient(B).fetchRecords(0, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
+        assertThat(scenario.connectClient(B).fetchRecords(4, -1)).isEqualTo("offsets=[]");
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatLeftTheAssignmentQuarantinesRemovedRecords(boolean isDecommissioned) throws IOException {
+        forceElection(2, C, A, B);
+        List<ControllerRequest> requests = isDecommissioned
+                ? List.of(new ControllerRequest.Decommission(A), new ControllerRequest.Decommission(B))
+                : List.of(new ControllerRequest.Reassign(Scenario.PARTITION_ID, REPLACEMENT));
+        requests.forEach(
+                request -> assertThat(scenario.callController(C, request)).isInstanceOf(ControllerReply.Success.class));
+        scenario.waitUntil(() -> REPLACEMENT.containsAll(scenario.getState().replicas())
+                && (!isDecommissioned || scenario.getImage().getBrokers().size() == 3));
+
+        scenario.startBrokers(A, B);
+
+        for (int brokerId : List.of(A, B)) {
+            scenario.waitUntil(() -> scenario.findLog(brokerId, Scenario.PARTITION_ID) == null);
+            assertThat(listQuarantinedRanges(brokerId)).containsExactly("[3,8)");
+        }
+    }
+
+    @Test
+    void replicaInTheLineageIsDeletedWithoutQuarantine() throws IOException {
+        forceElection(2, C, A, B);
+        recoverBrokers(A, B);
+        scenario.commitRecords(C, 2);
+
+        scenario.callController(C, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, 3)));
+
+        scenario.waitUntil(() -> scenario.findLog(C, Scenario.PARTITION_ID) == null);
+        assertThat(listQuarantinedRanges(C)).isEmpty();
+    }
+
+    private void fetchUntilNextEpoch(KafkaTestClient client) {
+        int epoch = scenario.getState().epoch();
+        for (int attempt = 0; attempt < 100 && scenario.getState().epoch() == epoch; attempt++) {
+            assertThat(client.fetchRecords(8, -1, epoch)).isIn("offsets=[]", "FENCED_LEADER_EPOCH");
+        }
+        assertThat(scenario.getState().epoch()).isEqualTo(epoch + 1);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    private void forceElection(int epochLabel, int survivorId, int... failedIds) {
+        Arrays.stream(failedIds).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.startBrokers(survivorId);
+        scenario.waitUntil(() -> scenario.getLeaderId() == -1);
+        assertThat(scenario.callController(
+                        survivorId, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, survivorId)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.awaitLeader(epochLabel, survivorId);
+    }
+
+    private void recoverBrokers(int... brokerIds) {
+        scenario.startBrokers(brokerIds);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    private List<String> listQuarantinedRanges(int brokerId) throws IOException {
+        SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+        List<String> ranges = new ArrayList<>();
+        for (String path : disk.listFiles("quarantine/")) {
+            StoreInspector.visitQuarantinedBatches(
+                    disk.openForReading(path, false),
+                    path,
+                    batch -> ranges.add("[" + BatchHeader.getBaseOffset(batch, 0) + ","
+                            + BatchHeader.getEndOffset(batch, 0) + ")"));
+        }
+        return ranges;
+    }
+}
