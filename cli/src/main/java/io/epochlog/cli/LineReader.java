@@ -9,12 +9,13 @@ import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a byte stream at LF or CRLF without decoding it, so that any ASCII-based encoding passes through. */
+/** Splits a byte stream at LF, CRLF or CR without decoding it, so that any ASCII-based encoding passes through. */
 final class LineReader {
     private final InputStream input;
     private final int maxLineBytes;
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private long lineNumber;
+ private int lastTerminator;
 
     LineReader(InputStream input, int maxLineBytes) {
         this.input = new BufferedInputStream(input);
@@ -29,9 +30,11 @@ final class LineReader {
     /** Returns the next non-blank line without its terminator, or null at the end of the stream. */
     byte @Nullable [] readLine() throws IOException {
         for (int next = input.read(); next >= 0; next = input.read()) {
-            lineNumber++;
+            if (next == '\n' && lastTerminator == '\r') { lastTerminator = next; continue; }
+lineNumber++;
             buffer.reset();
-            for (int value = next; value >= 0 && value != '\n'; value = input.read()) {
+            int value = next;
+for (; value >= 0 && value != '\n' && value != '\r'; value = input.read()) {
                 if (buffer.size() == maxLineBytes) {
                     throw new CommandException(
                             "line %d is longer than max.request.size=%d bytes".formatted(lineNumber, maxLineBytes));
@@ -39,10 +42,10 @@ final class LineReader {
                 buffer.write(value);
             }
             byte[] line = buffer.toByteArray();
-            int length = line.length > 0 && line[line.length - 1] == '\r' ? line.length - 1 : line.length;
+            lastTerminator = value;
             int startIndex = lineNumber == 1 ? skipByteOrderMark(line) : 0;
-            if (IntStream.range(startIndex, length).anyMatch(index -> line[index] != ' ' && line[index] != '\t')) {
-                return Arrays.copyOfRange(line, startIndex, length);
+            if (IntStream.range(startIndex, line.length).anyMatch(index -> line[index] != ' ' && line[index] != '\t')) {
+                return Arrays.copyOfRange(line, startIndex, line.length);
             }
         }
         return null;

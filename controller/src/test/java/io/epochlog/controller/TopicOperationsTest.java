@@ -28,7 +28,7 @@ class TopicOperationsTest {
                 createRequest("t", 1, 4, Map.of()), ControllerError.INVALID_REPLICATION_FACTOR, "3 are available");
         assertSettingRefused("min.insync.replicas", "1", "from 2");
         assertSettingRefused("min.insync.replicas", "4", "exceeds replicationFactor=3");
-        assertSettingRefused("retention.sm", "1", "the nearest is 'retention.ms'");
+        assertSettingRefused("retention.sm", "1", "did you mean retention.ms?");
         assertSettingRefused("retention.ms", "soon", "retention.ms='soon'");
         assertSettingRefused("cleanup.policy", "compact", "compaction is not supported");
         for (List<Integer> replicas : List.of(List.of(1, 2, 2), List.of(1, 2, 9))) {

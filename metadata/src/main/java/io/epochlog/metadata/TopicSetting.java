@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.KeySpelling;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -87,7 +88,7 @@ public enum TopicSetting {
                 .orElse(null);
     }
 
-    /** Returns the setting, or throws an {@link IllegalArgumentException} that suggests the nearest key. */
+    /** Returns the setting, or throws an {@link IllegalArgumentException} that lists the supported keys. */
     public static TopicSetting getByKey(String key) {
         TopicSetting setting = findByKey(key.strip());
         if (setting != null) {
@@ -95,10 +96,7 @@ public enum TopicSetting {
         }
         String shortKey = abbreviateText(key);
         List<String> keys = Arrays.stream(values()).map(TopicSetting::getKey).toList();
-        String nearestKey =
-                Collections.min(keys, Comparator.comparingInt(known -> computeEditDistance(shortKey, known)));
-        throw new IllegalArgumentException("unknown topic setting '" + shortKey + "'; the nearest is '" + nearestKey
-                + "' (supported: " + String.join(", ", keys) + ")");
+ throw new IllegalArgumentException("unknown topic setting '" + shortKey + "' (supported: " + String.join(", ", keys) + ")" + KeySpelling.formatSuggestion(shortKey, keys));
     }
 
     public String getKey() {
@@ -139,18 +137,4 @@ public enum TopicSetting {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
     }
 
-    private static int computeEditDistance(String left, String right) {
-        int[] distances = new int[right.length() + 1];
-        Arrays.setAll(distances, column -> column);
-        for (int row = 1; row <= left.length(); row++) {
-            int diagonal = distances[0];
-            distances[0] = row;
-            for (int column = 1; column <= right.length(); column++) {
-                int substitution = diagonal + (left.charAt(row - 1) == right.charAt(column - 1) ? 0 : 1);
-                diagonal = distances[column];
-                distances[column] = Math.min(substitution, Math.min(distances[column], distances[column - 1]) + 1);
-            }
-        }
-        return distances[right.length()];
-    }
 }

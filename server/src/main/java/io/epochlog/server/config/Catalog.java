@@ -1,5 +1,6 @@
 package io.epochlog.server.config;
 
+import io.epochlog.runtime.KeySpelling;
 import static io.epochlog.server.config.ValueType.createChoice;
 import static io.epochlog.server.config.ValueType.createRange;
 
@@ -117,13 +118,11 @@ public final class Catalog {
         return Collections.unmodifiableCollection(SETTINGS.values());
     }
 
-    /** Returns the setting, or throws an error that suggests the nearest key. */
+    /** Returns the setting, or throws an error that corrects a misspelled key. */
     static Setting<?> getSetting(String key) {
         Setting<?> setting = SETTINGS.get(key);
         if (setting == null) {
-            String nearestKey = Collections.min(
-                    SETTINGS.keySet(), Comparator.comparingInt(candidate -> computeEditDistance(key, candidate)));
-            throw new OperatorException("unknown key " + key + "; did you mean " + nearestKey + "?");
+            throw new OperatorException("unknown key " + key + KeySpelling.formatSuggestion(key, SETTINGS.keySet()));
         }
         return setting;
     }
@@ -373,20 +372,6 @@ public final class Catalog {
     private static <T> Setting<T> addSetting(Setting<T> setting) {
         Invariants.checkState(SETTINGS.put(setting.key(), setting) == null, "key=%s is defined twice", setting.key());
         return setting;
-    }
-
-    private static int computeEditDistance(String source, String target) {
-        int[] distances = IntStream.rangeClosed(0, target.length()).toArray();
-        for (int row = 1; row <= source.length(); row++) {
-            int diagonal = distances[0];
-            distances[0] = row;
-            for (int column = 1; column <= target.length(); column++) {
-                int substitution = diagonal + (source.charAt(row - 1) == target.charAt(column - 1) ? 0 : 1);
-                diagonal = distances[column];
-                distances[column] = Math.min(substitution, 1 + Math.min(diagonal, distances[column - 1]));
-            }
-        }
-        return distances[target.length()];
     }
 
     /** The keys that replace components of one module's settings record. */

@@ -1,5 +1,6 @@
 package io.epochlog.server.config;
 
+import java.net.Inet6Address;
 import io.epochlog.runtime.network.Endpoint;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -32,12 +33,13 @@ public record ValueType<T>(String expectedForm, Function<String, T> parser) {
     static final ValueType<Long> PORT = createRange("a port", 1, MAX_PORT);
     static final ValueType<Boolean> BOOLEAN = new ValueType<>(
             "true or false", createChoice("true", "false").parser.andThen(Boolean::valueOf));
-    static final ValueType<String> HOST = createText("a host name or IP address", "[\\w.:%-]{1,255}");
+    static final ValueType<String> HOST = new ValueType<>("a host name or IP address, without a port", text -> {
+ requireValid(text.matches("[\\w.:%-]{1,255}"));
+ if (text.contains(":")) { var _ = Inet6Address.ofLiteral(text); }
+ return text; });
     static final ValueType<String> LABEL = createText("up to 255 printable characters", "\\P{Cc}{0,255}");
-    static final ValueType<String> PATH = new ValueType<>("a path in the encoding of LANG", text -> {
-        if (!text.matches("\\P{Cc}+")) {
-            throw new IllegalArgumentException("the path is empty or has a control character");
-        }
+    static final ValueType<String> PATH = new ValueType<>("a path in the encoding of LANG, not a list", text -> {
+ requireValid(text.matches("[^\\p{Cc},;]+") && !text.matches(".*[:\\s]/.*"));
         return Path.of(text).toString();
     });
     static final ValueType<Map<Integer, Endpoint>> CONTROLLERS =

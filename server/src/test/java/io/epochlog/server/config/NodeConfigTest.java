@@ -79,6 +79,11 @@ class NodeConfigTest {
             kafka.prot=1                                   | unknown key kafka.prot; did you mean kafka.port?
             kafka.port=70000                               | kafka.port=70000 is invalid: expected a port from 1 to 65535
             kafka.port=9094                                | must differ
+            advertised.host=h:9                            | without a port
+            advertised.host=10.0.0.1:9092                  | without a port
+            advertised.host=0.0.0.0                        | advertised.host is a wildcard
+            rack=$RACK                                     | variables and ~ are not expanded
+            rack=a # first row                             | a comment needs a line of its own
             node.id=2                                      | node.id is set more than once
             allow.unauthenticated=yes                      | expected true or false
             listen.host=0.0.0.0                            | set allow.unauthenticated=true
@@ -96,6 +101,11 @@ class NodeConfigTest {
     @CsvSource(delimiter = '|', textBlock = """
             node.id=1         | ''                            | node.id is required
             =data             | =da\\uD800ta                  | expected a path in the encoding of LANG
+            =data             | =${DATA_DIRECTORY}            | variables and ~ are not expanded
+            =data             | =~/data                       | variables and ~ are not expanded
+            =data             | ="/var/data"                  | must not be quoted
+            =data             | =/a,/b                        | not a list
+            =data             | =/a:/b                        | not a list
             node.id=1         | node.id=7                     | must not be listed in controllers
             broker            | controller                    | must be listed in controllers
             7@127.0.0.1:23900 | 127.0.0.1:23900               | expected id@host:port
