@@ -45,7 +45,8 @@ public final class TestClient implements ClientConnection {
     public @Nullable String certificateSubject;
 
     public BooleanSupplier transportBacklogged = () -> false;
-    public boolean closed;
+    public boolean transportCongested;
+public boolean closed;
     public boolean readingPaused;
 
     TestClient(Simulation simulation, TestCluster.Broker broker) {
@@ -158,7 +159,9 @@ public final class TestClient implements ClientConnection {
         responseListener.run();
     }
 
-    @Override
+    @Override public boolean isTransportCongested() { return transportCongested; }
+
+@Override
     public boolean isTransportBacklogged() {
         return transportBacklogged.getAsBoolean();
     }

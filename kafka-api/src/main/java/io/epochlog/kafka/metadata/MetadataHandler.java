@@ -54,7 +54,7 @@ public final class MetadataHandler {
         byteCounter = metrics.createCounter("kafka_metadata_bytes_total", "Bytes of Metadata responses.");
         refusalCounter = metrics.createCounter(
                 "kafka_metadata_refusals_total",
-                "Metadata requests answered with a retriable error because of a backlog.");
+                "Connections closed because of a backlog of Metadata requests.");
         context.controller().addMetadataListener(cache::handleMetadataUpdate);
     }
 
@@ -109,12 +109,16 @@ public final class MetadataHandler {
         exchange.sendResponse(response);
     }
 
-    private MetadataResponseData describeBrokers(MetadataImage image) {
+    /**
+ * Lists the live brokers, or all of them while none is live, as after a pause of the whole cluster. librdkafka forgets
+ * every broker that a response omits, and would have none left to ask.
+ */
+ private MetadataResponseData describeBrokers(MetadataImage image) {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image));
-        for (BrokerState broker : image.getBrokers()) {
-            if (broker.live()) {
+        boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
+ for (BrokerState broker : image.getBrokers()) { if (broker.live() || noneLive) {
                 Endpoint endpoint = broker.profile().kafkaEndpoint();
                 response.brokers()
                         .add(new MetadataResponseBroker()
@@ -154,7 +158,7 @@ public final class MetadataHandler {
                 .filter(BrokerState::live)
                 .mapToInt(broker -> broker.identity().brokerId())
                 .findFirst()
-                .orElse(-1);
+                .orElse(context.runtime().nodeId());
     }
 
     private final class ThrottledRequest implements MetadataThrottle.Request {
@@ -189,7 +193,7 @@ public final class MetadataHandler {
                 exchange.completeWithoutResponse();
                 return 0;
             }
-            sendTopics(topic -> cache.getResponseTopic(context.getImage(), topic, exchange.getVersion()));
+            sendTopics();
             ResponseFrame response = exchange.getResponse();
             int sizeBytes = response == null ? 0 : response.getSizeBytes();
             responseCounter.increment();
@@ -202,22 +206,22 @@ public final class MetadataHandler {
             return exchange.getSession().isTransportCongested();
         }
 
-        /** The response lists the brokers, so a client that knows only its bootstrap servers retries at any broker. */
-        @Override
-        public void sendRefusal() {
-            refusalCounter.increment();
-            sendTopics(topic -> new MetadataResponseTopic()
-                    .setName(topic.name())
-                    .setTopicId(KafkaIds.toKafkaUuid(topic.id()))
-                    .setIsInternal(topic.isInternal())
-                    .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()));
-        }
+        /**
+ * No response can stand in for the real one: clients replace their cache with it, and a group whose topic seems to
+ * have no partitions assigns none. After a disconnect they keep the cache, and ask another broker.
+ */
+ @Override
+ public void sendRefusal() {
+   refusalCounter.increment();
+   exchange.getSession().closeConnection();
+   exchange.completeWithoutResponse();
+ }
 
-        private void sendTopics(Function<Topic, MetadataResponseTopic> describer) {
+ private void sendTopics() {
             MetadataImage image = context.getImage();
             MetadataResponseData response = describeBrokers(image);
             if (requestedTopics == null) {
-                image.getTopics().forEach(topic -> response.topics().add(describer.apply(topic)));
+                image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion())));
             } else {
                 Set<UUID> describedIds = new HashSet<>();
                 for (MetadataRequestTopic requested : new LinkedHashSet<>(requestedTopics)) {
@@ -225,7 +229,7 @@ public final class MetadataHandler {
                     if (topic == null) {
                         response.topics().add(describeMissingTopic(requested, exchange.getVersion(), imageCurrent));
                     } else if (describedIds.add(topic.id())) {
-                        response.topics().add(describer.apply(topic));
+                        response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion()));
                     }
                 }
             }

@@ -132,7 +132,7 @@ final class TopicAccessRules {
     /** A denied name gets the same error whether or not its topic exists. An unknown ID is left to the filter. */
     private static void checkMetadata(MetadataRequestData request, AccessCheck<MetadataResponseData> check) {
         check.addResponseEdit(response -> response.topics()
-                .removeIf(topic -> topic.errorCode() == Errors.NONE.code()
+                .removeIf(topic -> !Objects.requireNonNullElse(topic.name(), "").isEmpty()
                         && !check.getPermissions().isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())));
         if (request.topics() == null) {
             return;
