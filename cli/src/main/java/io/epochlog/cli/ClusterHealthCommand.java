@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.HealthReport;
 import io.epochlog.launcher.ClusterHealth;
 import io.epochlog.launcher.ClusterMetadata;
 import io.epochlog.launcher.Polling;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:healthy",
-            "1:unreachable",
+            "1:unreachable, or unauthorized: the caller lacks Describe on the cluster",
             "2:invalid arguments",
             "3:degraded: all partitions accept writes, but a replica is not in sync, a disk is full or a controller has failed",
             "4:unavailable: a partition refuses writes"
@@ -44,25 +45,15 @@ final class ClusterHealthCommand implements Callable<Integer> {
         HealthReport health = Polling.pollUntil(
                 waitTimeout,
                 Duration.ofMillis(250),
-                this::fetchReport,
-                result -> result.cluster().status() == ClusterHealth.Status.HEALTHY);
+                () -> HealthReport.fetchReport(connection),
+                result -> result.cluster().status() == ClusterHealth.Status.HEALTHY || result.cluster().status() == ClusterHealth.Status.UNAUTHORIZED);
         output.print(health, health::formatSummary);
         return switch (health.cluster().status()) {
             case HEALTHY -> 0;
-            case UNREACHABLE -> 1;
+            case UNREACHABLE, UNAUTHORIZED -> 1;
             case DEGRADED -> 3;
             case UNAVAILABLE -> 4;
         };
     }
 
-    private HealthReport fetchReport() {
-        try (Admin admin = connection.createAdmin()) {
-            return HealthReport.fetchReport(ClusterMetadata.fetchMetadata(admin), connection);
-        } catch (CommandException | ExecutionException e) {
-            return HealthReport.createUnreachable(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CommandException("interrupted while querying the cluster");
-        }
-    }
 }

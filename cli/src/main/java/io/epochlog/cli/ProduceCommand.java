@@ -1,5 +1,9 @@
 package io.epochlog.cli;
 
+import java.io.UncheckedIOException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -33,7 +37,9 @@ import picocli.CommandLine.Spec;
         description =
                 "Write each non-blank line of standard input as one record. Succeeds only if every record was acknowledged.")
 final class ProduceCommand implements Callable<Integer> {
-    enum Compression {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+enum Compression {
         NONE,
         GZIP,
         SNAPPY,
@@ -77,7 +83,10 @@ final class ProduceCommand implements Callable<Integer> {
     /** Written by the producer's network thread. */
     private final AtomicLong acknowledgedCount = new AtomicLong();
 
-    private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
+    /** When each record without an outcome was passed to the producer, which may block for one timeout before it accepts it. */
+ private final NavigableMap<Long, Long> sendNanosByLine = new ConcurrentSkipListMap<>();
+
+private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
 
     @Override
     public Integer call() throws ExecutionException, InterruptedException, IOException {
@@ -88,14 +97,14 @@ final class ProduceCommand implements Callable<Integer> {
             TopicQueries.selectPartitions(admin, topic, partition == null ? List.of() : List.of(partition));
         }
         Properties properties = createProducerProperties();
-        LineReader lines = new LineReader(
-                System.in, new ProducerConfig(properties).getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG));
-        try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(properties)) {
-            sendLines(lines, producer);
-        } catch (CommandException e) {
-            firstFailure.compareAndSet(null, e.getMessage());
-        }
-        if (firstFailure.get() != null) {
+        ProducerConfig config = new ProducerConfig(properties);
+ LineReader lines = new LineReader(System.in, config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG));
+        Duration deliveryTimeout = Duration.ofMillis(config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG));
+ KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(properties);
+ try {
+   waitForDelivery(Thread.ofPlatform().daemon().uncaughtExceptionHandler((_, failure) -> firstFailure.compareAndSet(null, ErrorReporter.describeFailure(failure))).start(() -> sendInput(lines, producer)), deliveryTimeout);
+ } finally { producer.close(Duration.ZERO); }
+ if (firstFailure.get() != null) {
             throw new CommandException(
                     "%s; %d records were acknowledged".formatted(firstFailure.get(), acknowledgedCount.get()));
         }
@@ -106,7 +115,28 @@ final class ProduceCommand implements Callable<Integer> {
         return CommandLine.ExitCode.OK;
     }
 
-    private Properties createProducerProperties() {
+    /**
+ * Returns once the input has ended or failed, and no record is pending. The client does not apply its delivery timeout
+ * while it waits for a producer ID, so this method does.
+ */
+ private void waitForDelivery(Thread inputThread, Duration deliveryTimeout) throws InterruptedException {
+   while ((inputThread.isAlive() && firstFailure.get() == null) || !sendNanosByLine.isEmpty()) {
+     Map.Entry<Long, Long> oldest = sendNanosByLine.firstEntry();
+     if (oldest != null && System.nanoTime() - oldest.getValue() > deliveryTimeout.plus(connection.getTimeout()).toNanos()) {
+       firstFailure.compareAndSet(null, "line %d was not acknowledged within %d ms; the producer may lack an ID (see 'epochlog cluster health')".formatted(oldest.getKey(), deliveryTimeout.toMillis()));
+       return;
+     }
+     Thread.sleep(POLL_INTERVAL);
+   }
+ }
+
+ private void sendInput(LineReader lines, KafkaProducer<byte[], byte[]> producer) {
+   try { sendLines(lines, producer); }
+   catch (IOException e) { throw new UncheckedIOException(e); }
+   finally { producer.flush(); }
+ }
+
+ private Properties createProducerProperties() {
         Properties properties = connection.getClientProperties();
         properties.putIfAbsent(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true");
         properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
@@ -135,7 +165,8 @@ final class ProduceCommand implements Callable<Integer> {
             long lineNumber = lines.getLineNumber();
             ProducerRecord<byte[], byte[]> record = createRecord(line, lineNumber);
             headers.forEach((key, value) -> record.headers().add(key, value.getBytes(StandardCharsets.UTF_8)));
-            producer.send(record, (_, failure) -> {
+            sendNanosByLine.put(lineNumber, System.nanoTime());
+producer.send(record, (_, failure) -> {
                 if (failure == null) {
                     acknowledgedCount.incrementAndGet();
                 } else {
@@ -144,6 +175,7 @@ final class ProduceCommand implements Callable<Integer> {
                             "line %d was not acknowledged: %s"
                                     .formatted(lineNumber, ErrorReporter.describeFailure(failure)));
                 }
+ sendNanosByLine.remove(lineNumber);
             });
         }
     }

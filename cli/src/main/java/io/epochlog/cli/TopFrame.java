@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.HealthReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

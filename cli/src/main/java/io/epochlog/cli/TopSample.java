@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.HealthReport;
 import io.epochlog.launcher.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,7 +35,7 @@ record TopSample(
         try {
             ClusterMetadata metadata = ClusterMetadata.fetchMetadata(admin);
             List<TopicDescription> topics = metadata.topics();
-            HealthReport health = HealthReport.fetchReport(metadata, connection);
+            HealthReport health = HealthReport.fetchReport(connection);
             // Committed offsets are read before end offsets, so that a running consumer cannot show a negative lag.
             List<Group> groups = fetchGroups(admin);
             Map<TopicPartition, Long> endOffsets = TopicQueries.fetchAvailableOffsets(

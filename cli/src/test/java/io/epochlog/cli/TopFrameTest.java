@@ -1,5 +1,7 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.HealthReport;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.operator.ControllerHealth;
@@ -82,8 +84,7 @@ class TopFrameTest {
                         .toList()));
         HealthReport health = new HealthReport(
                 ClusterHealth.evaluateHealth(
-                        new ClusterMetadata(List.of(new Node(0, "host", 1), new Node(1, "host", 2)), topics),
-                        List.of()),
+                        new ClusterMetadata(List.of(new Node(0, "host", 1), new Node(1, "host", 2)), topics), List.of(), Set.of()),
                 new ControllerHealth(1000, List.of(1000), List.of(), List.of(), null));
         return new TopSample(TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, endOffsets);
     }

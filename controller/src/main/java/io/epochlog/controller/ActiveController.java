@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import java.util.List;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerState;
@@ -20,7 +21,9 @@ import java.util.function.Supplier;
  * controller announces itself to brokers once its first log entry has committed; that entry's index orders activations.
  */
 final class ActiveController {
-    private static final int PRODUCER_ID_BLOCK_SIZE = 1_000;
+    /** Half a block is what one broker can assign while the controllers are down. */
+ private static final int PRODUCER_ID_BLOCK_SIZE = 4_000_000;
+
     private static final int MAX_LINEAGE_ENTRIES = 4_096;
     private static final int MAX_DESCRIBED_RECOVERIES = 1_000;
 
@@ -190,7 +193,8 @@ final class ActiveController {
             case ControllerRequest.ListReassignments _ ->
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
-            case ControllerRequest.FinalizeUpgrade _ -> upgrade.finalizeUpgrade(batch);
+            case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
+case ControllerRequest.FinalizeUpgrade _ -> upgrade.finalizeUpgrade(batch);
         }
         return reply;
     }
@@ -222,7 +226,19 @@ final class ActiveController {
         membership.setDraining(batch, brokerId, true);
     }
 
-    private ControllerReply describeControllers(WriteBatch batch) {
+    /** A partition cannot simply return to its original replicas, since others of them may be leaving too. */
+ private void cancelDecommission(WriteBatch batch, int brokerId) {
+   membership.setDraining(batch, brokerId, false);
+   ReplicaPlacer placer = createPlacer(batch.getState());
+   batch.getState().getOriginalAssignments().forEach((partitionId, originalReplicas) -> {
+     List<Integer> targetReplicas = batch.getPartition(partitionId).targetReplicas();
+     if (originalReplicas.contains(brokerId) && !targetReplicas.contains(brokerId)) {
+       reassignments.reassignPartition(batch, partitionId, placer.replaceReplicas(originalReplicas));
+     }
+   });
+ }
+
+ private ControllerReply describeControllers(WriteBatch batch) {
         Set<PartitionId> leaderless = batch.getState().getPartitionIndex().leaderless();
         return new ControllerReply.ControllerStatus(
                 runtime.nodeId(),

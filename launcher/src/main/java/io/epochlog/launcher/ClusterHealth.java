@@ -1,5 +1,7 @@
 package io.epochlog.launcher;
 
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.TopicPartition;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param missingBrokers brokers that are assigned replicas but are not live
  * @param diskFullBrokers live brokers that append no records, which therefore do not count as in sync
  * @param offlinePartitions partitions without a leader
- * @param readOnlyPartitions partitions with a leader but fewer than two in-sync replicas
+ * @param readOnlyPartitions partitions with a leader that refuses writes
  * @param underReplicatedPartitions writable partitions with a replica that is not in sync
- * @param error why the cluster is unreachable; null otherwise
+ * @param error why the health is unknown; null otherwise
  */
 public record ClusterHealth(
         Status status,
@@ -46,8 +48,7 @@ public record ClusterHealth(
     public enum Status {
         HEALTHY,
         DEGRADED,
-        UNAVAILABLE,
-        UNREACHABLE;
+        UNAVAILABLE, UNREACHABLE, UNAUTHORIZED;
 
         @JsonValue
         public String getName() {
@@ -58,7 +59,7 @@ public record ClusterHealth(
     /** Queries the cluster once, with Kafka requests, which do not show full disks. A failed request yields the status {@code UNREACHABLE}. */
     public static ClusterHealth fetchHealth(Admin admin) {
         try {
-            return evaluateHealth(ClusterMetadata.fetchMetadata(admin), List.of());
+            return evaluateHealth(ClusterMetadata.fetchMetadata(admin), List.of(), Set.of());
         } catch (ExecutionException e) {
             return createUnreachable(Objects.requireNonNullElse(e.getCause(), e));
         } catch (InterruptedException e) {
@@ -68,8 +69,7 @@ public record ClusterHealth(
     }
 
     public static ClusterHealth createUnreachable(Throwable failure) {
-        return new ClusterHealth(
-                Status.UNREACHABLE,
+        return new ClusterHealth(failure instanceof AuthorizationException ? Status.UNAUTHORIZED : Status.UNREACHABLE,
                 List.of(),
                 List.of(),
                 List.of(),
@@ -85,7 +85,8 @@ public record ClusterHealth(
         return Polling.pollUntil(timeout, POLL_INTERVAL, () -> fetchHealth(admin), isExpected);
     }
 
-    public static ClusterHealth evaluateHealth(ClusterMetadata metadata, List<Integer> diskFullBrokers) {
+    /** {@code refusingPartitions} are known to refuse writes, whatever {@code metadata} suggests. */
+ public static ClusterHealth evaluateHealth(ClusterMetadata metadata, List<Integer> diskFullBrokers, Set<TopicPartition> refusingPartitions) {
         List<Integer> liveBrokers =
                 metadata.liveBrokers().stream().map(Node::id).sorted().toList();
         Set<Integer> liveBrokerSet = new HashSet<>(liveBrokers);
@@ -111,7 +112,7 @@ public record ClusterHealth(
                 if (partition.leader() == null
                         || !liveBrokerSet.contains(partition.leader().id())) {
                     offline.add(name);
-                } else if (writableIsrSize < MIN_WRITABLE_ISR_SIZE) {
+                } else if (writableIsrSize < MIN_WRITABLE_ISR_SIZE || refusingPartitions.contains(new TopicPartition(topic.name(), partition.partition()))) {
                     readOnly.add(name);
                 } else if (writableIsrSize < partition.replicas().size()) {
                     underReplicated.add(name);
@@ -154,15 +155,16 @@ public record ClusterHealth(
         return status == Status.HEALTHY || status == Status.DEGRADED;
     }
 
-    public String formatSummary() {
-        if (status == Status.UNREACHABLE) {
+    public boolean hasResult() { return status != Status.UNREACHABLE && status != Status.UNAUTHORIZED; }
+
+ public String formatSummary() { if (!hasResult()) {
             return status.getName() + ": " + error;
         }
         return "%s: %d live brokers, %d partitions".formatted(status.getName(), liveBrokers.size(), partitionCount)
                 + formatProblem("missing brokers", missingBrokers)
                 + formatProblem("brokers with a full disk", diskFullBrokers)
                 + formatProblem("partitions without a leader", offlinePartitions)
-                + formatProblem("partitions with fewer than two in-sync replicas", readOnlyPartitions)
+                + formatProblem("partitions that refuse writes", readOnlyPartitions)
                 + formatProblem("under-replicated partitions", underReplicatedPartitions);
     }
 

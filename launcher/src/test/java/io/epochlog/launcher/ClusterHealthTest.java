@@ -1,5 +1,6 @@
 package io.epochlog.launcher;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -53,7 +54,7 @@ class ClusterHealthTest {
                 new TopicDescription("__consumer_offsets", true, partitions),
                 new TopicDescription("events", false, partitions));
 
-        assertThat(ClusterHealth.evaluateHealth(new ClusterMetadata(parseNodes("0"), topics), List.of())
+        assertThat(ClusterHealth.evaluateHealth(new ClusterMetadata(parseNodes("0"), topics), List.of(), Set.of())
                         .offlinePartitions())
                 .containsExactly("events-0", "__consumer_offsets-0");
     }
@@ -63,7 +64,7 @@ class ClusterHealthTest {
         return ClusterHealth.evaluateHealth(
                 new ClusterMetadata(
                         parseNodes(liveBrokers), List.of(new TopicDescription("events", false, List.of(partition)))),
-                diskFullBrokers);
+                diskFullBrokers, Set.of());
     }
 
     private static List<Node> parseNodes(String ids) {

@@ -61,18 +61,13 @@ final class BrokerDecommissionCommand extends AdminCommand {
     }
 
     private void cancelDecommissioning(Admin admin) throws ExecutionException, InterruptedException {
-        sendRequest(new OperatorRequest.SetDraining(brokerId, false));
-        List<TopicPartition> partitions = admin.listPartitionReassignments().reassignments().get().entrySet().stream()
-                .filter(entry -> entry.getValue().removingReplicas().contains(brokerId))
-                .map(Map.Entry::getKey)
-                .toList();
-        printState(
-                "cancelled",
-                "Cancelled %d moves off broker %d."
-                        .formatted(ReassignmentRequests.cancelReassignments(admin, partitions), brokerId));
-    }
+    long moveCount = admin.listPartitionReassignments().reassignments().get().values().stream()
+   .filter(move -> move.removingReplicas().contains(brokerId)).count();
+ sendRequest(new OperatorRequest.CancelDecommission(brokerId));
+ printState("cancelled", "Cancelled %d moves off broker %d.".formatted(moveCount, brokerId));
+ }
 
-    private void sendRequest(OperatorRequest request) {
+ private void sendRequest(OperatorRequest request) {
         ClusterView.queryCluster(connection, cluster -> {
             cluster.executeRequest(request);
             return request;

@@ -1,5 +1,6 @@
 package io.epochlog.cli.operator;
 
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -55,12 +56,12 @@ final class ClusterView {
         List<String> failures = new ArrayList<>();
         for (Endpoint broker : bootstrapBrokers) {
             try {
-                return new ClusterView(
-                        transport,
-                        broker,
-                        castResponse(
-                                transport.sendRequest(broker, new OperatorRequest.DescribeCluster()),
-                                OperatorResponse.Cluster.class));
+                OperatorResponse response = transport.sendRequest(broker, new OperatorRequest.DescribeCluster());
+ if (response instanceof OperatorResponse.Failure denial) {
+   // This request has no other failure.
+   throw new ClusterAuthorizationException(denial.message());
+ }
+ return new ClusterView(transport, broker, (OperatorResponse.Cluster) response);
             } catch (CommandException e) {
                 failures.add(String.valueOf(e.getMessage()));
             }
@@ -89,28 +90,24 @@ final class ClusterView {
                 .anyMatch(broker -> broker.live() && broker.identity().equals(member));
     }
 
-    /** Any broker can answer, so the failure of one does not end a long command. */
-    Topic fetchTopic(String name) {
-        OperatorRequest request = new OperatorRequest.DescribeTopic(name);
-        OperatorResponse response;
-        try {
-            response = transport.sendRequest(bootstrapBroker, request);
-        } catch (CommandException e) {
-            response = askAnyBroker(request, e);
-        }
-        return castResponse(response, OperatorResponse.TopicState.class).topic();
-    }
+    Topic fetchTopic(String name) { return castResponse(describeTopic(name), OperatorResponse.TopicState.class).topic(); }
 
-    /** Fails if no controller is active within {@code timeoutMs}. */
+ /** Any broker can answer, so the failure of one does not end a long command. */
+ private OperatorResponse describeTopic(String name) {
+   OperatorRequest request = new OperatorRequest.DescribeTopic(name);
+   try { return transport.sendRequest(bootstrapBroker, request); } catch (CommandException e) { return askAnyBroker(request, e); }
+ }
+
+ /** Fails if no controller is active within {@code timeoutMs}. */
     OperatorResponse.Controllers fetchControllers(int timeoutMs) {
         return castResponse(
                 transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeControllers(timeoutMs)),
                 OperatorResponse.Controllers.class);
     }
 
-    /** Returns the current state of every topic, the internal one included. */
+    /** Returns the current state of every topic that still exists, the internal one included. */
     List<Topic> fetchAllTopics() {
-        return getTopicNames().stream().map(this::fetchTopic).toList();
+        return getTopicNames().stream().map(this::describeTopic).filter(OperatorResponse.TopicState.class::isInstance).map(response -> ((OperatorResponse.TopicState) response).topic()).toList();
     }
 
     List<String> getTopicNames() {

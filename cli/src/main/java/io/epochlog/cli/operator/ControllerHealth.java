@@ -1,5 +1,6 @@
 package io.epochlog.cli.operator;
 
+import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
@@ -25,11 +26,8 @@ public record ControllerHealth(
     private static final int MAX_TIMEOUT_MS = 3_000;
 
     /** Asks through any broker, so it needs no access to the controllers' ports. */
-    public static ControllerHealth fetchHealth(ConnectionOptions connection) {
-        int timeoutMs = Math.clamp(connection.getTimeout().toMillis() / 2, 1, MAX_TIMEOUT_MS);
-        try {
-            OperatorResponse.Controllers quorum =
-                    ClusterView.queryCluster(connection, view -> view.fetchControllers(timeoutMs));
+ static ControllerHealth fetchHealth(ClusterView view, Duration timeout) {
+ try { OperatorResponse.Controllers quorum = view.fetchControllers(Math.clamp(timeout.toMillis() / 2, 1, MAX_TIMEOUT_MS));
             return new ControllerHealth(
                     quorum.activeId(), quorum.controllerIds(), quorum.failedIds(), quorum.diskFullBrokerIds(), null);
         } catch (CommandException e) {

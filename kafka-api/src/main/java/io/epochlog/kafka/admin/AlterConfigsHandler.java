@@ -54,7 +54,8 @@ public final class AlterConfigsHandler {
         context.refresher().refreshImage(imageCurrent -> {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
-            for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : request.resources()) {
+            var entries = new DuplicateEntries<>(request.resources(), resource -> List.of(resource.resourceType(), resource.resourceName()));
+ for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : entries.getDistinctEntries()) {
                 var result = new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
                         .setResourceType(resource.resourceType())
                         .setResourceName(resource.resourceName())
@@ -64,7 +65,8 @@ public final class AlterConfigsHandler {
                         request.validateOnly(),
                         barrier,
                         error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message()));
-                resource.configs()
+                if (entries.isDuplicate(resource)) { change.onError.accept(DuplicateEntries.ERROR); continue; }
+resource.configs()
                         .forEach(
                                 config -> change.addOperation(config.configOperation(), config.name(), config.value()));
                 change.applyTo(resource.resourceType(), resource.resourceName(), imageCurrent);

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.admin;
 
+import org.apache.kafka.common.TopicPartition;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.EpochCommitWaiter;
@@ -36,7 +37,8 @@ public final class DeleteRecordsHandler {
         context.refresher().refreshImage(_ -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
-            for (DeleteRecordsTopic requested : request.topics()) {
+            DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(request.topics().stream().flatMap(topic -> topic.partitions().stream().map(partition -> new TopicPartition(topic.name(), partition.partitionIndex()))).toList(), partition -> partition);
+ for (DeleteRecordsTopic requested : request.topics()) {
                 DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(requested.name());
                 response.topics().add(topicResult);
                 Topic topic = context.getImage().findTopic(requested.name());
@@ -45,6 +47,7 @@ public final class DeleteRecordsHandler {
                             .setPartitionIndex(partition.partitionIndex())
                             .setLowWatermark(-1);
                     topicResult.partitions().add(result);
+ if (entries.isDuplicate(new TopicPartition(requested.name(), partition.partitionIndex()))) { result.setErrorCode(DuplicateEntries.ERROR.getCode()); continue; }
                     barrier.addPart();
                     startDeletion(topic, partition, request.timeoutMs(), result, error -> {
                         result.setErrorCode(error.code());

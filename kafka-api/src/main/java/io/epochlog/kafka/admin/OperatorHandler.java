@@ -1,5 +1,6 @@
 package io.epochlog.kafka.admin;
 
+import io.epochlog.replication.PartitionLeader;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -68,7 +69,9 @@ public final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), sender, callback);
             case OperatorRequest.Decommission(int brokerId) ->
                 forwardRequest(new ControllerRequest.Decommission(brokerId), sender, callback);
-            case OperatorRequest.FinalizeUpgrade _ ->
+            case OperatorRequest.CancelDecommission(int brokerId) -> forwardRequest(new ControllerRequest.CancelDecommission(brokerId), sender, callback);
+ case OperatorRequest.ListWritablePartitions _ -> callback.accept(new OperatorResponse.WritablePartitions(context.store().listPartitions().stream().filter(this::isWritable).toList()));
+ case OperatorRequest.FinalizeUpgrade _ ->
                 forwardRequest(new ControllerRequest.FinalizeUpgrade(), sender, callback);
         }
     }
@@ -99,7 +102,12 @@ public final class OperatorHandler implements RequestDecoder {
                 : new OperatorResponse.TopicState(topic);
     }
 
-    private OperatorResponse describeReplicas(List<PartitionId> partitionIds) {
+    private boolean isWritable(PartitionId partitionId) {
+   PartitionLeader leader = context.leaders().findServingLeader(context.getImage().findTopic(partitionId.topicId()), partitionId.index(), -1);
+   return leader != null && leader.canCommit();
+ }
+
+ private OperatorResponse describeReplicas(List<PartitionId> partitionIds) {
         List<ReplicaState> replicas = new ArrayList<>();
         for (PartitionId partitionId : new LinkedHashSet<>(partitionIds)) {
             PartitionLog log = context.store().findLog(partitionId);

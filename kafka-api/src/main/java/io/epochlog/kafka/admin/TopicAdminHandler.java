@@ -48,21 +48,12 @@ public final class TopicAdminHandler {
     public void handleCreateTopics(Exchange exchange, CreateTopicsRequestData request) {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
-        Map<String, Integer> countsByName = new HashMap<>();
-        request.topics().forEach(topic -> countsByName.merge(topic.name(), 1, Integer::sum));
-        for (CreatableTopic topic : request.topics()) {
-            Integer count = countsByName.remove(topic.name());
-            if (count == null) {
-                continue;
-            }
-            CreatableTopicResult result =
+            DuplicateEntries<CreatableTopic> entries = new DuplicateEntries<>(request.topics(), CreatableTopic::name);
+ for (CreatableTopic topic : entries.getDistinctEntries()) {
+CreatableTopicResult result =
                     new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
             response.topics().add(result);
-            ApiError refusal = count > 1
-                    ? new ApiError(
-                            Errors.INVALID_REQUEST,
-                            "topic=" + topic.name() + " appears " + count + " times in the request")
-                    : findCreationError(topic);
+            ApiError refusal = entries.isDuplicate(topic) ? DuplicateEntries.ERROR : findCreationError(topic);
             if (refusal != null) {
                 result.setErrorCode(refusal.getCode()).setErrorMessage(refusal.message());
                 continue;
@@ -86,13 +77,14 @@ public final class TopicAdminHandler {
         context.refresher().refreshImage(imageCurrent -> {
             DeleteTopicsResponseData response = new DeleteTopicsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
-            for (DeleteTopicState requested : new LinkedHashSet<>(requestedTopics)) {
+            DuplicateEntries<DeleteTopicState> entries = new DuplicateEntries<>(requestedTopics, this::identifyTopic);
+ for (DeleteTopicState requested : entries.getDistinctEntries()) {
                 Topic topic = KafkaIds.findTopic(context.getImage(), requested.name(), requested.topicId());
                 DeletableTopicResult result = topic == null
                         ? new DeletableTopicResult().setName(requested.name()).setTopicId(requested.topicId())
                         : new DeletableTopicResult().setName(topic.name()).setTopicId(KafkaIds.toKafkaUuid(topic.id()));
                 response.responses().add(result);
-                ApiError refusal = findDeletionError(requested, topic, imageCurrent);
+                ApiError refusal = entries.isDuplicate(requested) ? DuplicateEntries.ERROR : findDeletionError(requested, topic, imageCurrent);
                 if (refusal != null) {
                     result.setErrorCode(refusal.getCode()).setErrorMessage(refusal.message());
                     continue;
@@ -107,7 +99,13 @@ public final class TopicAdminHandler {
         });
     }
 
-    private static @Nullable ApiError findDeletionError(
+    /** Gives a topic's name and its ID the same key. */
+ private Object identifyTopic(DeleteTopicState requested) {
+   Topic topic = KafkaIds.findTopic(context.getImage(), requested.name(), requested.topicId());
+   return topic == null ? requested : topic.id();
+ }
+
+ private static @Nullable ApiError findDeletionError(
             DeleteTopicState requested, @Nullable Topic topic, boolean imageCurrent) {
         boolean byId = !requested.topicId().equals(Uuid.ZERO_UUID);
         if (byId == (requested.name() != null)) {

@@ -51,4 +51,12 @@ public sealed interface OperatorRequest {
     /** Answered with {@code Success} once the cluster has the latest feature version. */
     @WireTag(50)
     record FinalizeUpgrade() implements OperatorRequest {}
+
+    /** Answered with {@code Success} once no replica is moving off the broker. */
+    @WireTag(51)
+    record CancelDecommission(int brokerId) implements OperatorRequest {}
+
+    /** Answered with {@code WritablePartitions}, from the receiving broker's own state. */
+    @WireTag(52)
+    record ListWritablePartitions() implements OperatorRequest {}
 }

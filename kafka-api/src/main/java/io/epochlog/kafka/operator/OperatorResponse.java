@@ -1,5 +1,6 @@
 package io.epochlog.kafka.operator;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.codec.WireTag;
@@ -38,4 +39,8 @@ public sealed interface OperatorResponse {
     /** The range is not, or no longer, readable between the replica's log start and its high watermark. */
     @WireTag(7)
     record RangeUnavailable(long logStartOffset, long highWatermark) implements OperatorResponse {}
+
+    /** The partitions that the broker leads, and in which it can commit a record without a controller. */
+    @WireTag(50)
+    record WritablePartitions(List<PartitionId> partitionIds) implements OperatorResponse {}
 }

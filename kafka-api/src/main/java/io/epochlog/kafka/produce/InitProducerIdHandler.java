@@ -11,17 +11,23 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * InitProducerId: assigns IDs from blocks that the controller allocates. Every request gets a new ID, also one that names
- * an earlier ID: stock idempotent producers increment their epoch locally. Confined to the state thread.
+ * an earlier ID: stock idempotent producers increment their epoch locally. A block is requested before it is needed, so
+ * that producers can start while the controllers are down. Confined to the state thread.
  */
 public final class InitProducerIdHandler {
-    private final BrokerContext context;
+    private static final long RETRY_DELAY_MS = 1_000;
+
+private final BrokerContext context;
     private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>();
     private long nextProducerId;
     private long remainingIdCount;
+ private long blockSize;
     private boolean allocating;
 
     public InitProducerIdHandler(BrokerContext context) {
         this.context = context;
+ context.controller().addMetadataListener(_ -> allocateIfLow());
+ context.getLoop().repeatEveryMs(RETRY_DELAY_MS, this::allocateIfLow);
     }
 
     public void handleRequest(Exchange exchange, InitProducerIdRequestData request) {
@@ -41,7 +47,12 @@ public final class InitProducerIdHandler {
                     .removeFirst()
                     .sendResponse(new InitProducerIdResponseData().setProducerId(nextProducerId++));
         }
-        if (!waitingExchanges.isEmpty() && !allocating) {
+        allocateIfLow();
+ }
+
+ /** The new block replaces the rest of the current one. */
+ private void allocateIfLow() {
+ if ((remainingIdCount == 0 || remainingIdCount < blockSize / 2) && !allocating) {
             allocating = true;
             context.sendToController(new ControllerRequest.AllocateProducerIds(), 0, this::handleAllocation);
         }
@@ -51,7 +62,8 @@ public final class InitProducerIdHandler {
         allocating = false;
         if (reply instanceof ControllerReply.ProducerIdBlock block) {
             nextProducerId = block.firstProducerId();
-            remainingIdCount = block.count();
+            blockSize = block.count();
+ remainingIdCount = blockSize;
             assignProducerIds();
             return;
         }

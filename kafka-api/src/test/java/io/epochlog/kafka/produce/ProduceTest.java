@@ -187,16 +187,16 @@ class ProduceTest {
         assertThat(IntStream.range(0, 5)
                         .mapToLong(_ -> client.receiveResponse(InitProducerIdResponseData.class)
                                 .producerId()))
-                .containsExactly(1100L, 1101L, 1200L, 1201L, 1300L);
+                .containsExactly(1100L, 1101L, 1400L, 1401L, 1500L);
         assertThat(client.callApi(
                                 new InitProducerIdRequestData().setTransactionalId("billing"),
                                 InitProducerIdResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
         cluster.getBroker(2).channel().disconnect();
-        assertThat(cluster.connectClient(2)
-                        .callApi(
-                                new InitProducerIdRequestData().setTransactionalId(null),
+ assertThat(IntStream.range(0, 2).mapToLong(_ -> cluster.connectClient(2).callApi(new InitProducerIdRequestData().setTransactionalId(null), InitProducerIdResponseData.class).producerId()))
+   .as("the block that broker 2 requested before it lost the controllers").containsExactly(1200L, 1201L);
+ assertThat(cluster.connectClient(2).callApi(new InitProducerIdRequestData().setTransactionalId(null),
                                 InitProducerIdResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());

@@ -123,4 +123,9 @@ public sealed interface ControllerRequest {
     @WireTag(50)
     @Since(2)
     record FinalizeUpgrade() implements ControllerRequest {}
+
+    /** Ends a {@link Decommission}. The broker keeps every replica that has not left it yet. */
+    @WireTag(51)
+    @Since(2)
+    record CancelDecommission(int brokerId) implements ControllerRequest {}
 }

@@ -1,0 +1,30 @@
+package io.epochlog.cli.operator;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.epochlog.cli.CommandException;
+import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.launcher.ClusterHealth;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/** The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded. */
+public record HealthReport(@JsonUnwrapped ClusterHealth cluster, ControllerHealth controllers) {
+    public static HealthReport fetchReport(ConnectionOptions connection) {
+        try {
+            return ClusterView.queryCluster(connection, view -> new HealthQuery(view).fetchReport(connection.getTimeout()));
+        } catch (CommandException | AuthorizationException e) {
+            return createUnreachable(e);
+        }
+    }
+
+    public static HealthReport createUnreachable(Exception failure) {
+        ClusterHealth cluster = ClusterHealth.createUnreachable(
+                failure instanceof ExecutionException ? Objects.requireNonNullElse(failure.getCause(), failure) : failure);
+        return new HealthReport(cluster, ControllerHealth.createUnknown(cluster.error()));
+    }
+
+    public String formatSummary() {
+        return cluster.hasResult() ? cluster.formatSummary() + "\n" + controllers.formatSummary() : cluster.formatSummary();
+    }
+}
