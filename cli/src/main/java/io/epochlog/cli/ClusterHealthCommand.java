@@ -2,12 +2,9 @@ package io.epochlog.cli;
 
 import io.epochlog.cli.operator.HealthReport;
 import io.epochlog.launcher.ClusterHealth;
-import io.epochlog.launcher.ClusterMetadata;
 import io.epochlog.launcher.Polling;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,7 +43,8 @@ final class ClusterHealthCommand implements Callable<Integer> {
                 waitTimeout,
                 Duration.ofMillis(250),
                 () -> HealthReport.fetchReport(connection),
-                result -> result.cluster().status() == ClusterHealth.Status.HEALTHY || result.cluster().status() == ClusterHealth.Status.UNAUTHORIZED);
+                result -> result.cluster().status() == ClusterHealth.Status.HEALTHY
+                        || result.cluster().status() == ClusterHealth.Status.UNAUTHORIZED);
         output.print(health, health::formatSummary);
         return switch (health.cluster().status()) {
             case HEALTHY -> 0;
@@ -55,5 +53,4 @@ final class ClusterHealthCommand implements Callable<Integer> {
             case UNAVAILABLE -> 4;
         };
     }
-
 }

@@ -15,7 +15,7 @@ final class LineReader {
     private final int maxLineBytes;
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private long lineNumber;
- private int lastTerminator;
+    private int lastTerminator;
 
     LineReader(InputStream input, int maxLineBytes) {
         this.input = new BufferedInputStream(input);
@@ -30,11 +30,14 @@ final class LineReader {
     /** Returns the next non-blank line without its terminator, or null at the end of the stream. */
     byte @Nullable [] readLine() throws IOException {
         for (int next = input.read(); next >= 0; next = input.read()) {
-            if (next == '\n' && lastTerminator == '\r') { lastTerminator = next; continue; }
-lineNumber++;
+            if (next == '\n' && lastTerminator == '\r') {
+                lastTerminator = next;
+                continue;
+            }
+            lineNumber++;
             buffer.reset();
             int value = next;
-for (; value >= 0 && value != '\n' && value != '\r'; value = input.read()) {
+            for (; value >= 0 && value != '\n' && value != '\r'; value = input.read()) {
                 if (buffer.size() == maxLineBytes) {
                     throw new CommandException(
                             "line %d is longer than max.request.size=%d bytes".formatted(lineNumber, maxLineBytes));

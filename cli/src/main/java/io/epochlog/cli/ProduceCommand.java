@@ -1,18 +1,18 @@
 package io.epochlog.cli;
 
-import java.io.UncheckedIOException;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
-import java.time.Duration;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
 final class ProduceCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-enum Compression {
+    enum Compression {
         NONE,
         GZIP,
         SNAPPY,
@@ -84,9 +84,9 @@ enum Compression {
     private final AtomicLong acknowledgedCount = new AtomicLong();
 
     /** When each record without an outcome was passed to the producer, which may block for one timeout before it accepts it. */
- private final NavigableMap<Long, Long> sendNanosByLine = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Long> sendNanosByLine = new ConcurrentSkipListMap<>();
 
-private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
+    private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
 
     @Override
     public Integer call() throws ExecutionException, InterruptedException, IOException {
@@ -98,13 +98,21 @@ private final AtomicReference<@Nullable String> firstFailure = new AtomicReferen
         }
         Properties properties = createProducerProperties();
         ProducerConfig config = new ProducerConfig(properties);
- LineReader lines = new LineReader(System.in, config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG));
+        LineReader lines = new LineReader(System.in, config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG));
         Duration deliveryTimeout = Duration.ofMillis(config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG));
- KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(properties);
- try {
-   waitForDelivery(Thread.ofPlatform().daemon().uncaughtExceptionHandler((_, failure) -> firstFailure.compareAndSet(null, ErrorReporter.describeFailure(failure))).start(() -> sendInput(lines, producer)), deliveryTimeout);
- } finally { producer.close(Duration.ZERO); }
- if (firstFailure.get() != null) {
+        KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(properties);
+        try {
+            waitForDelivery(
+                    Thread.ofPlatform()
+                            .daemon()
+                            .uncaughtExceptionHandler((_, failure) ->
+                                    firstFailure.compareAndSet(null, ErrorReporter.describeFailure(failure)))
+                            .start(() -> sendInput(lines, producer)),
+                    deliveryTimeout);
+        } finally {
+            producer.close(Duration.ZERO);
+        }
+        if (firstFailure.get() != null) {
             throw new CommandException(
                     "%s; %d records were acknowledged".formatted(firstFailure.get(), acknowledgedCount.get()));
         }
@@ -116,27 +124,36 @@ private final AtomicReference<@Nullable String> firstFailure = new AtomicReferen
     }
 
     /**
- * Returns once the input has ended or failed, and no record is pending. The client does not apply its delivery timeout
- * while it waits for a producer ID, so this method does.
- */
- private void waitForDelivery(Thread inputThread, Duration deliveryTimeout) throws InterruptedException {
-   while ((inputThread.isAlive() && firstFailure.get() == null) || !sendNanosByLine.isEmpty()) {
-     Map.Entry<Long, Long> oldest = sendNanosByLine.firstEntry();
-     if (oldest != null && System.nanoTime() - oldest.getValue() > deliveryTimeout.plus(connection.getTimeout()).toNanos()) {
-       firstFailure.compareAndSet(null, "line %d was not acknowledged within %d ms; the producer may lack an ID (see 'epochlog cluster health')".formatted(oldest.getKey(), deliveryTimeout.toMillis()));
-       return;
-     }
-     Thread.sleep(POLL_INTERVAL);
-   }
- }
+     * Returns once the input has ended or failed, and no record is pending. The client does not apply its delivery timeout
+     * while it waits for a producer ID, so this method does.
+     */
+    private void waitForDelivery(Thread inputThread, Duration deliveryTimeout) throws InterruptedException {
+        while ((inputThread.isAlive() && firstFailure.get() == null) || !sendNanosByLine.isEmpty()) {
+            Map.Entry<Long, Long> oldest = sendNanosByLine.firstEntry();
+            if (oldest != null
+                    && System.nanoTime() - oldest.getValue()
+                            > deliveryTimeout.plus(connection.getTimeout()).toNanos()) {
+                firstFailure.compareAndSet(
+                        null,
+                        "line %d was not acknowledged within %d ms; the producer may lack an ID (see 'epochlog cluster health')"
+                                .formatted(oldest.getKey(), deliveryTimeout.toMillis()));
+                return;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
 
- private void sendInput(LineReader lines, KafkaProducer<byte[], byte[]> producer) {
-   try { sendLines(lines, producer); }
-   catch (IOException e) { throw new UncheckedIOException(e); }
-   finally { producer.flush(); }
- }
+    private void sendInput(LineReader lines, KafkaProducer<byte[], byte[]> producer) {
+        try {
+            sendLines(lines, producer);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            producer.flush();
+        }
+    }
 
- private Properties createProducerProperties() {
+    private Properties createProducerProperties() {
         Properties properties = connection.getClientProperties();
         properties.putIfAbsent(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true");
         properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
@@ -166,7 +183,7 @@ private final AtomicReference<@Nullable String> firstFailure = new AtomicReferen
             ProducerRecord<byte[], byte[]> record = createRecord(line, lineNumber);
             headers.forEach((key, value) -> record.headers().add(key, value.getBytes(StandardCharsets.UTF_8)));
             sendNanosByLine.put(lineNumber, System.nanoTime());
-producer.send(record, (_, failure) -> {
+            producer.send(record, (_, failure) -> {
                 if (failure == null) {
                     acknowledgedCount.incrementAndGet();
                 } else {
@@ -175,7 +192,7 @@ producer.send(record, (_, failure) -> {
                             "line %d was not acknowledged: %s"
                                     .formatted(lineNumber, ErrorReporter.describeFailure(failure)));
                 }
- sendNanosByLine.remove(lineNumber);
+                sendNanosByLine.remove(lineNumber);
             });
         }
     }

@@ -57,12 +57,15 @@ class TextFormatTest {
                 .endsWith("}\n");
     }
 
-@Test
- void lineReaderEndsLinesAtCarriageReturn() throws IOException {
-   LineReader reader = new LineReader(new ByteArrayInputStream("a\rb\r\r\nc\r".getBytes(StandardCharsets.UTF_8)), 1);
+    @Test
+    void lineReaderEndsLinesAtCarriageReturn() throws IOException {
+        LineReader reader =
+                new LineReader(new ByteArrayInputStream("a\rb\r\r\nc\r".getBytes(StandardCharsets.UTF_8)), 1);
 
-   assertThat(List.of(reader.readLine(), reader.readLine(), reader.readLine())).map(line -> new String(line, StandardCharsets.UTF_8)).containsExactly("a", "b", "c");
-   assertThat(reader.readLine()).isNull();
-   assertThat(reader.getLineNumber()).isEqualTo(4);
- }
+        assertThat(List.of(reader.readLine(), reader.readLine(), reader.readLine()))
+                .map(line -> new String(line, StandardCharsets.UTF_8))
+                .containsExactly("a", "b", "c");
+        assertThat(reader.readLine()).isNull();
+        assertThat(reader.getLineNumber()).isEqualTo(4);
+    }
 }

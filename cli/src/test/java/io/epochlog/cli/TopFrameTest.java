@@ -1,14 +1,14 @@
 package io.epochlog.cli;
 
-import io.epochlog.cli.operator.HealthReport;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.operator.ControllerHealth;
+import io.epochlog.cli.operator.HealthReport;
 import io.epochlog.launcher.ClusterHealth;
 import io.epochlog.launcher.ClusterMetadata;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -84,7 +84,9 @@ class TopFrameTest {
                         .toList()));
         HealthReport health = new HealthReport(
                 ClusterHealth.evaluateHealth(
-                        new ClusterMetadata(List.of(new Node(0, "host", 1), new Node(1, "host", 2)), topics), List.of(), Set.of()),
+                        new ClusterMetadata(List.of(new Node(0, "host", 1), new Node(1, "host", 2)), topics),
+                        List.of(),
+                        Set.of()),
                 new ControllerHealth(1000, List.of(1000), List.of(), List.of(), null));
         return new TopSample(TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, endOffsets);
     }

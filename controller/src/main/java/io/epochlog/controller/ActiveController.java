@@ -1,6 +1,5 @@
 package io.epochlog.controller;
 
-import java.util.List;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerState;
@@ -11,6 +10,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.raft.MetadataLog;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  */
 final class ActiveController {
     /** Half a block is what one broker can assign while the controllers are down. */
- private static final int PRODUCER_ID_BLOCK_SIZE = 4_000_000;
+    private static final int PRODUCER_ID_BLOCK_SIZE = 4_000_000;
 
     private static final int MAX_LINEAGE_ENTRIES = 4_096;
     private static final int MAX_DESCRIBED_RECOVERIES = 1_000;
@@ -194,7 +194,7 @@ final class ActiveController {
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
-case ControllerRequest.FinalizeUpgrade _ -> upgrade.finalizeUpgrade(batch);
+            case ControllerRequest.FinalizeUpgrade _ -> upgrade.finalizeUpgrade(batch);
         }
         return reply;
     }
@@ -227,18 +227,18 @@ case ControllerRequest.FinalizeUpgrade _ -> upgrade.finalizeUpgrade(batch);
     }
 
     /** A partition cannot simply return to its original replicas, since others of them may be leaving too. */
- private void cancelDecommission(WriteBatch batch, int brokerId) {
-   membership.setDraining(batch, brokerId, false);
-   ReplicaPlacer placer = createPlacer(batch.getState());
-   batch.getState().getOriginalAssignments().forEach((partitionId, originalReplicas) -> {
-     List<Integer> targetReplicas = batch.getPartition(partitionId).targetReplicas();
-     if (originalReplicas.contains(brokerId) && !targetReplicas.contains(brokerId)) {
-       reassignments.reassignPartition(batch, partitionId, placer.replaceReplicas(originalReplicas));
-     }
-   });
- }
+    private void cancelDecommission(WriteBatch batch, int brokerId) {
+        membership.setDraining(batch, brokerId, false);
+        ReplicaPlacer placer = createPlacer(batch.getState());
+        batch.getState().getOriginalAssignments().forEach((partitionId, originalReplicas) -> {
+            List<Integer> targetReplicas = batch.getPartition(partitionId).targetReplicas();
+            if (originalReplicas.contains(brokerId) && !targetReplicas.contains(brokerId)) {
+                reassignments.reassignPartition(batch, partitionId, placer.replaceReplicas(originalReplicas));
+            }
+        });
+    }
 
- private ControllerReply describeControllers(WriteBatch batch) {
+    private ControllerReply describeControllers(WriteBatch batch) {
         Set<PartitionId> leaderless = batch.getState().getPartitionIndex().leaderless();
         return new ControllerReply.ControllerStatus(
                 runtime.nodeId(),

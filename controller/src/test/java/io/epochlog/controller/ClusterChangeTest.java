@@ -139,22 +139,27 @@ class ClusterChangeTest {
     }
 
     @Test
- void keepsReplicaOfBrokerWhoseDecommissionIsCancelledWhileAnotherLeaves() {
-   PartitionId partitionId = cluster.createPartition(1, 2, 3);
-   cluster.brokers.values().forEach(broker -> broker.changesIsr = false);
-   cluster.sendRequest(new ControllerRequest.Decommission(1));
-   cluster.sendRequest(new ControllerRequest.Decommission(2));
-   cluster.runForMs(500);
+    void keepsReplicaOfBrokerWhoseDecommissionIsCancelledWhileAnotherLeaves() {
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        cluster.brokers.values().forEach(broker -> broker.changesIsr = false);
+        cluster.sendRequest(new ControllerRequest.Decommission(1));
+        cluster.sendRequest(new ControllerRequest.Decommission(2));
+        cluster.runForMs(500);
 
-   assertThat(cluster.getError(new ControllerRequest.CancelDecommission(1))).isEqualTo(ControllerError.NONE);
-   cluster.brokers.values().forEach(broker -> broker.changesIsr = true);
-   cluster.waitUntil(() -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
+        assertThat(cluster.getError(new ControllerRequest.CancelDecommission(1)))
+                .isEqualTo(ControllerError.NONE);
+        cluster.brokers.values().forEach(broker -> broker.changesIsr = true);
+        cluster.waitUntil(
+                () -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
 
-   assertThat(cluster.getPartition(partitionId).replicas()).hasSize(3).contains(1, 3).doesNotContain(2);
-   assertThat(cluster.getImage().findBroker(1).draining()).isFalse();
- }
+        assertThat(cluster.getPartition(partitionId).replicas())
+                .hasSize(3)
+                .contains(1, 3)
+                .doesNotContain(2);
+        assertThat(cluster.getImage().findBroker(1).draining()).isFalse();
+    }
 
- private long countLeaderships(int brokerId) {
+    private long countLeaderships(int brokerId) {
         return cluster.getImage().findTopic("t").partitions().stream()
                 .filter(state -> state.leader() != null && state.leader().brokerId() == brokerId)
                 .count();

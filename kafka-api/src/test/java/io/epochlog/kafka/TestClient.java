@@ -46,7 +46,7 @@ public final class TestClient implements ClientConnection {
 
     public BooleanSupplier transportBacklogged = () -> false;
     public boolean transportCongested;
-public boolean closed;
+    public boolean closed;
     public boolean readingPaused;
 
     TestClient(Simulation simulation, TestCluster.Broker broker) {
@@ -159,9 +159,12 @@ public boolean closed;
         responseListener.run();
     }
 
-    @Override public boolean isTransportCongested() { return transportCongested; }
+    @Override
+    public boolean isTransportCongested() {
+        return transportCongested;
+    }
 
-@Override
+    @Override
     public boolean isTransportBacklogged() {
         return transportBacklogged.getAsBoolean();
     }

@@ -1,7 +1,5 @@
 package io.epochlog.launcher;
 
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.TopicPartition;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +16,9 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,9 @@ public record ClusterHealth(
     public enum Status {
         HEALTHY,
         DEGRADED,
-        UNAVAILABLE, UNREACHABLE, UNAUTHORIZED;
+        UNAVAILABLE,
+        UNREACHABLE,
+        UNAUTHORIZED;
 
         @JsonValue
         public String getName() {
@@ -69,7 +71,8 @@ public record ClusterHealth(
     }
 
     public static ClusterHealth createUnreachable(Throwable failure) {
-        return new ClusterHealth(failure instanceof AuthorizationException ? Status.UNAUTHORIZED : Status.UNREACHABLE,
+        return new ClusterHealth(
+                failure instanceof AuthorizationException ? Status.UNAUTHORIZED : Status.UNREACHABLE,
                 List.of(),
                 List.of(),
                 List.of(),
@@ -86,7 +89,8 @@ public record ClusterHealth(
     }
 
     /** {@code refusingPartitions} are known to refuse writes, whatever {@code metadata} suggests. */
- public static ClusterHealth evaluateHealth(ClusterMetadata metadata, List<Integer> diskFullBrokers, Set<TopicPartition> refusingPartitions) {
+    public static ClusterHealth evaluateHealth(
+            ClusterMetadata metadata, List<Integer> diskFullBrokers, Set<TopicPartition> refusingPartitions) {
         List<Integer> liveBrokers =
                 metadata.liveBrokers().stream().map(Node::id).sorted().toList();
         Set<Integer> liveBrokerSet = new HashSet<>(liveBrokers);
@@ -112,7 +116,8 @@ public record ClusterHealth(
                 if (partition.leader() == null
                         || !liveBrokerSet.contains(partition.leader().id())) {
                     offline.add(name);
-                } else if (writableIsrSize < MIN_WRITABLE_ISR_SIZE || refusingPartitions.contains(new TopicPartition(topic.name(), partition.partition()))) {
+                } else if (writableIsrSize < MIN_WRITABLE_ISR_SIZE
+                        || refusingPartitions.contains(new TopicPartition(topic.name(), partition.partition()))) {
                     readOnly.add(name);
                 } else if (writableIsrSize < partition.replicas().size()) {
                     underReplicated.add(name);
@@ -155,9 +160,12 @@ public record ClusterHealth(
         return status == Status.HEALTHY || status == Status.DEGRADED;
     }
 
-    public boolean hasResult() { return status != Status.UNREACHABLE && status != Status.UNAUTHORIZED; }
+    public boolean hasResult() {
+        return status != Status.UNREACHABLE && status != Status.UNAUTHORIZED;
+    }
 
- public String formatSummary() { if (!hasResult()) {
+    public String formatSummary() {
+        if (!hasResult()) {
             return status.getName() + ": " + error;
         }
         return "%s: %d live brokers, %d partitions".formatted(status.getName(), liveBrokers.size(), partitionCount)

@@ -1,9 +1,9 @@
 package io.epochlog.launcher;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -64,7 +64,8 @@ class ClusterHealthTest {
         return ClusterHealth.evaluateHealth(
                 new ClusterMetadata(
                         parseNodes(liveBrokers), List.of(new TopicDescription("events", false, List.of(partition)))),
-                diskFullBrokers, Set.of());
+                diskFullBrokers,
+                Set.of());
     }
 
     private static List<Node> parseNodes(String ids) {

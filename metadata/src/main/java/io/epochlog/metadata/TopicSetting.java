@@ -2,8 +2,6 @@ package io.epochlog.metadata;
 
 import io.epochlog.runtime.KeySpelling;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +94,8 @@ public enum TopicSetting {
         }
         String shortKey = abbreviateText(key);
         List<String> keys = Arrays.stream(values()).map(TopicSetting::getKey).toList();
- throw new IllegalArgumentException("unknown topic setting '" + shortKey + "' (supported: " + String.join(", ", keys) + ")" + KeySpelling.formatSuggestion(shortKey, keys));
+        throw new IllegalArgumentException("unknown topic setting '" + shortKey + "' (supported: "
+                + String.join(", ", keys) + ")" + KeySpelling.formatSuggestion(shortKey, keys));
     }
 
     public String getKey() {
@@ -136,5 +135,4 @@ public enum TopicSetting {
     private static String abbreviateText(String text) {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
     }
-
 }

@@ -15,8 +15,18 @@ class TopicSettingTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "segment.ms", "segment.bytes", "flush.ms", "delete.retention.ms", "local.retention.ms",
-                "local.retention.bytes", "retention.mb", "retention.s", "retention.hours", "min.message.bytes", "", "."
+                "segment.ms",
+                "segment.bytes",
+                "flush.ms",
+                "delete.retention.ms",
+                "local.retention.ms",
+                "local.retention.bytes",
+                "retention.mb",
+                "retention.s",
+                "retention.hours",
+                "min.message.bytes",
+                "",
+                "."
             })
     void suggestsNoSettingWithAnotherMeaning(String key) {
         assertThatThrownBy(() -> TopicSetting.getByKey(key))

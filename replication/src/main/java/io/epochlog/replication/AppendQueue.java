@@ -161,7 +161,7 @@ final class AppendQueue {
             waiting.callback().accept(createRefusal(Status.TOO_LARGE));
             return;
         }
-        if (context.store().isDiskFull()) {
+        if (!leader.hasDiskSpace()) {
             requestHandOver();
             waiting.callback().accept(createRefusal(Status.DISK_FULL));
             return;

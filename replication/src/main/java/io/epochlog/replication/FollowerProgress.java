@@ -145,6 +145,6 @@ final class FollowerProgress {
     }
 
     boolean isDiskFull() {
-        return subscription != null && subscription.getSession().isFollowerDiskFull();
+        return subscription != null && subscription.isBlockedByFullDisk();
     }
 }

@@ -271,14 +271,15 @@ final class FollowerSession {
         }
 
         /**
-         * Raises the limits unless the disk is behind or full, and returns whether they changed. A full disk still grants
-         * a window with each fetch start, from its reserve: epoch starts need credit, and reads and retention need those.
+         * Raises the limits unless the disk is behind, and returns whether they changed. A full disk grants credit from its
+         * reserve, which the leader spends only on consumer groups and epoch starts. Once that is exhausted, only a fetch
+         * start gets a window: epoch starts need credit, and reads and retention need those.
          */
         private boolean grantCredit(boolean startsFetching) {
             long newLiveLimit = durableLiveBytes + context.settings().liveWindowBytes();
             long newCatchUpLimit = Math.max(catchUpLimitBytes, durableCatchUpBytes + getCatchUpWindowBytes());
             if ((newLiveLimit == liveLimitBytes && newCatchUpLimit == catchUpLimitBytes)
-                    || (context.store().isDiskFull() && !startsFetching)) {
+                    || (context.store().isReserveExhausted() && !startsFetching)) {
                 return false;
             }
             boolean backlogged = context.store().isBacklogged();

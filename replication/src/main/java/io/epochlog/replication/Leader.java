@@ -98,6 +98,16 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
+    public boolean canCommit() {
+        return isServing()
+                && epochCommitted
+                && hasEnoughReplicas()
+                && hasDiskSpace()
+                && isr.listRequiredFollowers().stream()
+                        .allMatch(follower -> follower.healthy && follower.getSubscription() != null);
+    }
+
+    @Override
     public long getCommitLatencyMs() {
         return appends.getCommitLatencyMs();
     }
@@ -222,6 +232,17 @@ final class Leader implements Role, PartitionLeader {
     /** The group coordinator sizes the batches of the internal topic itself. */
     int getMaxBatchBytes() {
         return internal ? Integer.MAX_VALUE : config.getMaxMessageBytes();
+    }
+
+    /** Consumer groups write into the disk's reserve, so that they can resume and commit while records are refused. */
+    boolean mayUseDiskReserve() {
+        return internal;
+    }
+
+    boolean hasDiskSpace() {
+        return !(mayUseDiskReserve()
+                ? context.store().isReserveExhausted()
+                : context.store().isDiskFull());
     }
 
     boolean isUnderReplicated() {

@@ -32,6 +32,9 @@ public interface PartitionLeader {
     /** Returns whether the epoch's start entry is committed; until then the high watermark can be stale (H23). */
     boolean isEpochCommitted();
 
+    /** Returns whether a batch that is appended now would commit without a change of the ISR. */
+    boolean canCommit();
+
     /** Returns how long the oldest batch of the latest commit had waited for it. */
     long getCommitLatencyMs();
 

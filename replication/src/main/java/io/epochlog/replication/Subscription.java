@@ -71,6 +71,10 @@ final class Subscription {
         return leader;
     }
 
+    boolean isBlockedByFullDisk() {
+        return session.isFollowerDiskFull() && !leader.mayUseDiskReserve();
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -152,7 +156,7 @@ final class Subscription {
             endTurn();
             return;
         }
-        if (session.isFollowerDiskFull() && (cursorEpoch == leader.getEpoch() || leader.isEpochCommitted())) {
+        if (isBlockedByFullDisk() && (cursorEpoch == leader.getEpoch() || leader.isEpochCommitted())) {
             // A full disk takes only the records that precede the start entry of an uncommitted epoch.
             session.getScheduler().enqueueRetry(this);
             return;

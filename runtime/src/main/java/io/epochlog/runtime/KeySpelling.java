@@ -32,7 +32,8 @@ public final class KeySpelling {
 
     private static boolean haveSameWords(List<String> words, List<String> knownWords) {
         return words.size() == knownWords.size()
-                && IntStream.range(0, words.size()).allMatch(index -> isSameWord(words.get(index), knownWords.get(index)));
+                && IntStream.range(0, words.size())
+                        .allMatch(index -> isSameWord(words.get(index), knownWords.get(index)));
     }
 
     /** Allows one transposition, and in a long word one added, missing or replaced letter instead. */

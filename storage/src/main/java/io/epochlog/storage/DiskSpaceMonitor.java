@@ -8,6 +8,8 @@ import org.slf4j.LoggerFactory;
 final class DiskSpaceMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceMonitor.class);
     private static final int CHECKS_PER_RESERVE = 32;
+    /** The last eighth of the reserve is left to elections and to the checkpoints that free space. */
+    private static final int EXHAUSTED_RESERVE_DIVISOR = 8;
 
     private final StoreContext context;
     private final long reserveBytes;
@@ -27,6 +29,10 @@ final class DiskSpaceMonitor {
 
     boolean isDiskFull() {
         return usableBytes < reserveBytes;
+    }
+
+    boolean isReserveExhausted() {
+        return usableBytes < reserveBytes / EXHAUSTED_RESERVE_DIVISOR;
     }
 
     long getUsableBytes() {

@@ -67,6 +67,9 @@ public interface LogStore {
     /** Returns whether the disk is nearly full, so that callers must not append records. */
     boolean isDiskFull();
 
+    /** Returns whether so little of a full disk's reserve is left that consumer groups must not append either. */
+    boolean isReserveExhausted();
+
     /** Returns how long the WAL write in progress has taken, or 0 if there is none. */
     long getWalStallMs();
 }

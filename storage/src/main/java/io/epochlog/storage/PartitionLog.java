@@ -41,6 +41,9 @@ public interface PartitionLog {
 
     long getSizeBytes();
 
+    /** Returns the size of the batches from the one at {@code offset} to the high watermark, or -1 if that one is not in memory. */
+    long countCommittedBytes(long offset);
+
     /** Appends a history entry at the log end. {@code epoch} is above the last one. */
     void startEpoch(int epoch);
 

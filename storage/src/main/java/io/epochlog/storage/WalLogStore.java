@@ -173,6 +173,11 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public boolean isReserveExhausted() {
+        return journal.getDiskSpace().isReserveExhausted();
+    }
+
+    @Override
     public boolean isDiskFull() {
         return journal.getDiskSpace().isDiskFull();
     }

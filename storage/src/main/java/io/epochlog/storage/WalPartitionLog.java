@@ -191,6 +191,15 @@ final class WalPartitionLog implements PartitionLog {
         return batch != null ? batch : log.readCached(view, offset, endOffset, maxBytes);
     }
 
+    @Override
+    public long countCommittedBytes(long offset) {
+        CachedBatches batches = log.getCachedBatches();
+        return offset < batches.getBaseOffset(0)
+                ? -1
+                : batches.getCumulativeBytes(batches.findIndex(getHighWatermark()))
+                        - batches.getCumulativeBytes(batches.findIndex(offset));
+    }
+
     private void checkReadRange(long offset, long endOffset) {
         if (offset < getLogStartOffset() || offset >= endOffset || endOffset > getLogEndOffset()) {
             throw new IllegalStateException("offset=" + offset + " and endOffset=" + endOffset

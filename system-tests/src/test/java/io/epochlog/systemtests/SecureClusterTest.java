@@ -281,15 +281,21 @@ class SecureClusterTest {
     }
 
     @Test
- void healthNamesMissingAclInsteadOfJudgingTheCluster() throws Exception {
-   createUser("observer");
-   Path config = Files.write(directory.resolve("observer.properties"), createSaslClients("PLAIN", "observer", PASSWORD).securitySettings().entrySet().stream().map(Object::toString).toList());
+    void healthNamesMissingAclInsteadOfJudgingTheCluster() throws Exception {
+        createUser("observer");
+        Path config = Files.write(
+                directory.resolve("observer.properties"),
+                createSaslClients("PLAIN", "observer", PASSWORD).securitySettings().entrySet().stream()
+                        .map(Object::toString)
+                        .toList());
 
-   assertThat(FIXTURE.runCommand("cluster", "health", "--command-config", config.toString()).assertExitCode(1).output())
-     .startsWith("unauthorized: principal=User:observer is denied DESCRIBE");
- }
+        assertThat(FIXTURE.runCommand("cluster", "health", "--command-config", config.toString())
+                        .assertExitCode(1)
+                        .output())
+                .startsWith("unauthorized: principal=User:observer is denied DESCRIBE");
+    }
 
- private StockClients createSaslClients(String mechanism, String userName, String password) {
+    private StockClients createSaslClients(String mechanism, String userName, String password) {
         String module = mechanism.equals("PLAIN") ? "plain.PlainLoginModule" : "scram.ScramLoginModule";
         return new StockClients(
                 cluster.getBootstrapServers(),

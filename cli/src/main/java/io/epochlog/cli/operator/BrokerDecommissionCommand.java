@@ -3,12 +3,10 @@ package io.epochlog.cli.operator;
 import io.epochlog.cli.AdminCommand;
 import io.epochlog.cli.CommandException;
 import io.epochlog.kafka.operator.OperatorRequest;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.TopicPartition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -61,13 +59,14 @@ final class BrokerDecommissionCommand extends AdminCommand {
     }
 
     private void cancelDecommissioning(Admin admin) throws ExecutionException, InterruptedException {
-    long moveCount = admin.listPartitionReassignments().reassignments().get().values().stream()
-   .filter(move -> move.removingReplicas().contains(brokerId)).count();
- sendRequest(new OperatorRequest.CancelDecommission(brokerId));
- printState("cancelled", "Cancelled %d moves off broker %d.".formatted(moveCount, brokerId));
- }
+        long moveCount = admin.listPartitionReassignments().reassignments().get().values().stream()
+                .filter(move -> move.removingReplicas().contains(brokerId))
+                .count();
+        sendRequest(new OperatorRequest.CancelDecommission(brokerId));
+        printState("cancelled", "Cancelled %d moves off broker %d.".formatted(moveCount, brokerId));
+    }
 
- private void sendRequest(OperatorRequest request) {
+    private void sendRequest(OperatorRequest request) {
         ClusterView.queryCluster(connection, cluster -> {
             cluster.executeRequest(request);
             return request;

@@ -1,6 +1,5 @@
 package io.epochlog.cli.operator;
 
-import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +57,11 @@ final class ClusterView {
         for (Endpoint broker : bootstrapBrokers) {
             try {
                 OperatorResponse response = transport.sendRequest(broker, new OperatorRequest.DescribeCluster());
- if (response instanceof OperatorResponse.Failure denial) {
-   // This request has no other failure.
-   throw new ClusterAuthorizationException(denial.message());
- }
- return new ClusterView(transport, broker, (OperatorResponse.Cluster) response);
+                if (response instanceof OperatorResponse.Failure denial) {
+                    // This request has no other failure.
+                    throw new ClusterAuthorizationException(denial.message());
+                }
+                return new ClusterView(transport, broker, (OperatorResponse.Cluster) response);
             } catch (CommandException e) {
                 failures.add(String.valueOf(e.getMessage()));
             }
@@ -90,15 +90,22 @@ final class ClusterView {
                 .anyMatch(broker -> broker.live() && broker.identity().equals(member));
     }
 
-    Topic fetchTopic(String name) { return castResponse(describeTopic(name), OperatorResponse.TopicState.class).topic(); }
+    Topic fetchTopic(String name) {
+        return castResponse(describeTopic(name), OperatorResponse.TopicState.class)
+                .topic();
+    }
 
- /** Any broker can answer, so the failure of one does not end a long command. */
- private OperatorResponse describeTopic(String name) {
-   OperatorRequest request = new OperatorRequest.DescribeTopic(name);
-   try { return transport.sendRequest(bootstrapBroker, request); } catch (CommandException e) { return askAnyBroker(request, e); }
- }
+    /** Any broker can answer, so the failure of one does not end a long command. */
+    private OperatorResponse describeTopic(String name) {
+        OperatorRequest request = new OperatorRequest.DescribeTopic(name);
+        try {
+            return transport.sendRequest(bootstrapBroker, request);
+        } catch (CommandException e) {
+            return askAnyBroker(request, e);
+        }
+    }
 
- /** Fails if no controller is active within {@code timeoutMs}. */
+    /** Fails if no controller is active within {@code timeoutMs}. */
     OperatorResponse.Controllers fetchControllers(int timeoutMs) {
         return castResponse(
                 transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeControllers(timeoutMs)),
@@ -107,7 +114,11 @@ final class ClusterView {
 
     /** Returns the current state of every topic that still exists, the internal one included. */
     List<Topic> fetchAllTopics() {
-        return getTopicNames().stream().map(this::describeTopic).filter(OperatorResponse.TopicState.class::isInstance).map(response -> ((OperatorResponse.TopicState) response).topic()).toList();
+        return getTopicNames().stream()
+                .map(this::describeTopic)
+                .filter(OperatorResponse.TopicState.class::isInstance)
+                .map(response -> ((OperatorResponse.TopicState) response).topic())
+                .toList();
     }
 
     List<String> getTopicNames() {

@@ -1,11 +1,10 @@
 package io.epochlog.cli.operator;
 
-import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.epochlog.cli.CommandException;
-import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.cli.Table;
 import io.epochlog.kafka.operator.OperatorResponse;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,10 @@ public record ControllerHealth(
     private static final int MAX_TIMEOUT_MS = 3_000;
 
     /** Asks through any broker, so it needs no access to the controllers' ports. */
- static ControllerHealth fetchHealth(ClusterView view, Duration timeout) {
- try { OperatorResponse.Controllers quorum = view.fetchControllers(Math.clamp(timeout.toMillis() / 2, 1, MAX_TIMEOUT_MS));
+    static ControllerHealth fetchHealth(ClusterView view, Duration timeout) {
+        try {
+            OperatorResponse.Controllers quorum =
+                    view.fetchControllers(Math.clamp(timeout.toMillis() / 2, 1, MAX_TIMEOUT_MS));
             return new ControllerHealth(
                     quorum.activeId(), quorum.controllerIds(), quorum.failedIds(), quorum.diskFullBrokerIds(), null);
         } catch (CommandException e) {

@@ -41,9 +41,14 @@ final class HealthQuery {
             }
         }
         ClusterMetadata metadata = new ClusterMetadata(
-                liveBrokers.stream().map(broker -> createNode(broker.brokerId())).toList(),
-                view.fetchAllTopics().stream().map(topic -> describeTopic(topic, controllers)).toList());
-        ClusterHealth cluster = ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
+                liveBrokers.stream()
+                        .map(broker -> createNode(broker.brokerId()))
+                        .toList(),
+                view.fetchAllTopics().stream()
+                        .map(topic -> describeTopic(topic, controllers))
+                        .toList());
+        ClusterHealth cluster =
+                ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
         return new HealthReport(controllers.hasFailure() ? cluster.markDegraded() : cluster, controllers);
     }
 
@@ -61,9 +66,13 @@ final class HealthQuery {
         List<TopicPartitionInfo> partitions = new ArrayList<>();
         for (PartitionState state : topic.partitions()) {
             int index = partitions.size();
-            List<Node> isr = state.isr().stream().filter(liveBrokers::contains).map(member -> createNode(member.brokerId())).toList();
+            List<Node> isr = state.isr().stream()
+                    .filter(liveBrokers::contains)
+                    .map(member -> createNode(member.brokerId()))
+                    .toList();
             if (isr.size() < topic.config().getMinInSyncReplicas()
-                    || (controllers.activeId() == null && !writablePartitions.contains(new PartitionId(topic.id(), index)))) {
+                    || (controllers.activeId() == null
+                            && !writablePartitions.contains(new PartitionId(topic.id(), index)))) {
                 refusingPartitions.add(new TopicPartition(topic.name(), index));
             }
             BrokerIncarnation leader = state.leader();

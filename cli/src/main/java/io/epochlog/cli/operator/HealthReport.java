@@ -12,7 +12,8 @@ import org.apache.kafka.common.errors.AuthorizationException;
 public record HealthReport(@JsonUnwrapped ClusterHealth cluster, ControllerHealth controllers) {
     public static HealthReport fetchReport(ConnectionOptions connection) {
         try {
-            return ClusterView.queryCluster(connection, view -> new HealthQuery(view).fetchReport(connection.getTimeout()));
+            return ClusterView.queryCluster(
+                    connection, view -> new HealthQuery(view).fetchReport(connection.getTimeout()));
         } catch (CommandException | AuthorizationException e) {
             return createUnreachable(e);
         }
@@ -20,11 +21,15 @@ public record HealthReport(@JsonUnwrapped ClusterHealth cluster, ControllerHealt
 
     public static HealthReport createUnreachable(Exception failure) {
         ClusterHealth cluster = ClusterHealth.createUnreachable(
-                failure instanceof ExecutionException ? Objects.requireNonNullElse(failure.getCause(), failure) : failure);
+                failure instanceof ExecutionException
+                        ? Objects.requireNonNullElse(failure.getCause(), failure)
+                        : failure);
         return new HealthReport(cluster, ControllerHealth.createUnknown(cluster.error()));
     }
 
     public String formatSummary() {
-        return cluster.hasResult() ? cluster.formatSummary() + "\n" + controllers.formatSummary() : cluster.formatSummary();
+        return cluster.hasResult()
+                ? cluster.formatSummary() + "\n" + controllers.formatSummary()
+                : cluster.formatSummary();
     }
 }

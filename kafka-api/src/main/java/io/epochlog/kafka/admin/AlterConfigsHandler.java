@@ -54,8 +54,9 @@ public final class AlterConfigsHandler {
         context.refresher().refreshImage(imageCurrent -> {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
-            var entries = new DuplicateEntries<>(request.resources(), resource -> List.of(resource.resourceType(), resource.resourceName()));
- for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : entries.getDistinctEntries()) {
+            var entries = new DuplicateEntries<>(
+                    request.resources(), resource -> List.of(resource.resourceType(), resource.resourceName()));
+            for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : entries.getDistinctEntries()) {
                 var result = new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
                         .setResourceType(resource.resourceType())
                         .setResourceName(resource.resourceName())
@@ -65,8 +66,11 @@ public final class AlterConfigsHandler {
                         request.validateOnly(),
                         barrier,
                         error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message()));
-                if (entries.isDuplicate(resource)) { change.onError.accept(DuplicateEntries.ERROR); continue; }
-resource.configs()
+                if (entries.isDuplicate(resource)) {
+                    change.onError.accept(DuplicateEntries.ERROR);
+                    continue;
+                }
+                resource.configs()
                         .forEach(
                                 config -> change.addOperation(config.configOperation(), config.name(), config.value()));
                 change.applyTo(resource.resourceType(), resource.resourceName(), imageCurrent);

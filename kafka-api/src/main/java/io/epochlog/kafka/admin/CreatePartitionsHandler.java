@@ -26,14 +26,18 @@ public final class CreatePartitionsHandler {
         context.refresher().refreshImage(imageCurrent -> {
             CreatePartitionsResponseData response = new CreatePartitionsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
-            DuplicateEntries<CreatePartitionsTopic> entries = new DuplicateEntries<>(request.topics(), CreatePartitionsTopic::name);
- for (CreatePartitionsTopic requested : entries.getDistinctEntries()) {
+            DuplicateEntries<CreatePartitionsTopic> entries =
+                    new DuplicateEntries<>(request.topics(), CreatePartitionsTopic::name);
+            for (CreatePartitionsTopic requested : entries.getDistinctEntries()) {
                 CreatePartitionsTopicResult result = new CreatePartitionsTopicResult().setName(requested.name());
                 response.results().add(result);
                 Consumer<ApiError> onError =
                         error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message());
-                if (entries.isDuplicate(requested)) { onError.accept(DuplicateEntries.ERROR); continue; }
-Topic topic = context.getImage().findTopic(requested.name());
+                if (entries.isDuplicate(requested)) {
+                    onError.accept(DuplicateEntries.ERROR);
+                    continue;
+                }
+                Topic topic = context.getImage().findTopic(requested.name());
                 if (topic == null) {
                     onError.accept(ApiError.reportUnknownTopic(requested.name(), imageCurrent));
                     continue;

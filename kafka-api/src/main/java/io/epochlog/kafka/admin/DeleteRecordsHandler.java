@@ -1,6 +1,5 @@
 package io.epochlog.kafka.admin;
 
-import org.apache.kafka.common.TopicPartition;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.EpochCommitWaiter;
@@ -12,6 +11,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -37,8 +37,13 @@ public final class DeleteRecordsHandler {
         context.refresher().refreshImage(_ -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
-            DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(request.topics().stream().flatMap(topic -> topic.partitions().stream().map(partition -> new TopicPartition(topic.name(), partition.partitionIndex()))).toList(), partition -> partition);
- for (DeleteRecordsTopic requested : request.topics()) {
+            DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
+                    request.topics().stream()
+                            .flatMap(topic -> topic.partitions().stream()
+                                    .map(partition -> new TopicPartition(topic.name(), partition.partitionIndex())))
+                            .toList(),
+                    partition -> partition);
+            for (DeleteRecordsTopic requested : request.topics()) {
                 DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(requested.name());
                 response.topics().add(topicResult);
                 Topic topic = context.getImage().findTopic(requested.name());
@@ -47,7 +52,10 @@ public final class DeleteRecordsHandler {
                             .setPartitionIndex(partition.partitionIndex())
                             .setLowWatermark(-1);
                     topicResult.partitions().add(result);
- if (entries.isDuplicate(new TopicPartition(requested.name(), partition.partitionIndex()))) { result.setErrorCode(DuplicateEntries.ERROR.getCode()); continue; }
+                    if (entries.isDuplicate(new TopicPartition(requested.name(), partition.partitionIndex()))) {
+                        result.setErrorCode(DuplicateEntries.ERROR.getCode());
+                        continue;
+                    }
                     barrier.addPart();
                     startDeletion(topic, partition, request.timeoutMs(), result, error -> {
                         result.setErrorCode(error.code());

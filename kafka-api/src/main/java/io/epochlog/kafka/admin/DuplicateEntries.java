@@ -14,7 +14,8 @@ import org.apache.kafka.common.protocol.Errors;
  * a mistake, so the resource gets one error and neither is executed.
  */
 final class DuplicateEntries<E> {
-    static final ApiError ERROR = new ApiError(Errors.INVALID_REQUEST, "the request names this resource more than once");
+    static final ApiError ERROR =
+            new ApiError(Errors.INVALID_REQUEST, "the request names this resource more than once");
 
     private final Function<E, Object> keyExtractor;
     private final Map<Object, E> firstEntries = new LinkedHashMap<>();

@@ -1,6 +1,5 @@
 package io.epochlog.kafka.admin;
 
-import io.epochlog.replication.PartitionLeader;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -15,6 +14,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.PartitionLog;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -69,9 +69,13 @@ public final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), sender, callback);
             case OperatorRequest.Decommission(int brokerId) ->
                 forwardRequest(new ControllerRequest.Decommission(brokerId), sender, callback);
-            case OperatorRequest.CancelDecommission(int brokerId) -> forwardRequest(new ControllerRequest.CancelDecommission(brokerId), sender, callback);
- case OperatorRequest.ListWritablePartitions _ -> callback.accept(new OperatorResponse.WritablePartitions(context.store().listPartitions().stream().filter(this::isWritable).toList()));
- case OperatorRequest.FinalizeUpgrade _ ->
+            case OperatorRequest.CancelDecommission(int brokerId) ->
+                forwardRequest(new ControllerRequest.CancelDecommission(brokerId), sender, callback);
+            case OperatorRequest.ListWritablePartitions _ ->
+                callback.accept(new OperatorResponse.WritablePartitions(context.store().listPartitions().stream()
+                        .filter(this::isWritable)
+                        .toList()));
+            case OperatorRequest.FinalizeUpgrade _ ->
                 forwardRequest(new ControllerRequest.FinalizeUpgrade(), sender, callback);
         }
     }
@@ -103,11 +107,12 @@ public final class OperatorHandler implements RequestDecoder {
     }
 
     private boolean isWritable(PartitionId partitionId) {
-   PartitionLeader leader = context.leaders().findServingLeader(context.getImage().findTopic(partitionId.topicId()), partitionId.index(), -1);
-   return leader != null && leader.canCommit();
- }
+        PartitionLeader leader = context.leaders()
+                .findServingLeader(context.getImage().findTopic(partitionId.topicId()), partitionId.index(), -1);
+        return leader != null && leader.canCommit();
+    }
 
- private OperatorResponse describeReplicas(List<PartitionId> partitionIds) {
+    private OperatorResponse describeReplicas(List<PartitionId> partitionIds) {
         List<ReplicaState> replicas = new ArrayList<>();
         for (PartitionId partitionId : new LinkedHashSet<>(partitionIds)) {
             PartitionLog log = context.store().findLog(partitionId);

@@ -9,8 +9,6 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,9 +46,9 @@ public final class TopicAdminHandler {
     public void handleCreateTopics(Exchange exchange, CreateTopicsRequestData request) {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
-            DuplicateEntries<CreatableTopic> entries = new DuplicateEntries<>(request.topics(), CreatableTopic::name);
- for (CreatableTopic topic : entries.getDistinctEntries()) {
-CreatableTopicResult result =
+        DuplicateEntries<CreatableTopic> entries = new DuplicateEntries<>(request.topics(), CreatableTopic::name);
+        for (CreatableTopic topic : entries.getDistinctEntries()) {
+            CreatableTopicResult result =
                     new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
             response.topics().add(result);
             ApiError refusal = entries.isDuplicate(topic) ? DuplicateEntries.ERROR : findCreationError(topic);
@@ -78,13 +76,15 @@ CreatableTopicResult result =
             DeleteTopicsResponseData response = new DeleteTopicsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<DeleteTopicState> entries = new DuplicateEntries<>(requestedTopics, this::identifyTopic);
- for (DeleteTopicState requested : entries.getDistinctEntries()) {
+            for (DeleteTopicState requested : entries.getDistinctEntries()) {
                 Topic topic = KafkaIds.findTopic(context.getImage(), requested.name(), requested.topicId());
                 DeletableTopicResult result = topic == null
                         ? new DeletableTopicResult().setName(requested.name()).setTopicId(requested.topicId())
                         : new DeletableTopicResult().setName(topic.name()).setTopicId(KafkaIds.toKafkaUuid(topic.id()));
                 response.responses().add(result);
-                ApiError refusal = entries.isDuplicate(requested) ? DuplicateEntries.ERROR : findDeletionError(requested, topic, imageCurrent);
+                ApiError refusal = entries.isDuplicate(requested)
+                        ? DuplicateEntries.ERROR
+                        : findDeletionError(requested, topic, imageCurrent);
                 if (refusal != null) {
                     result.setErrorCode(refusal.getCode()).setErrorMessage(refusal.message());
                     continue;
@@ -100,12 +100,12 @@ CreatableTopicResult result =
     }
 
     /** Gives a topic's name and its ID the same key. */
- private Object identifyTopic(DeleteTopicState requested) {
-   Topic topic = KafkaIds.findTopic(context.getImage(), requested.name(), requested.topicId());
-   return topic == null ? requested : topic.id();
- }
+    private Object identifyTopic(DeleteTopicState requested) {
+        Topic topic = KafkaIds.findTopic(context.getImage(), requested.name(), requested.topicId());
+        return topic == null ? requested : topic.id();
+    }
 
- private static @Nullable ApiError findDeletionError(
+    private static @Nullable ApiError findDeletionError(
             DeleteTopicState requested, @Nullable Topic topic, boolean imageCurrent) {
         boolean byId = !requested.topicId().equals(Uuid.ZERO_UUID);
         if (byId == (requested.name() != null)) {

@@ -131,7 +131,7 @@ public final class FetchHandler {
         }
         long estimatedBytes = 0;
         for (PartitionFetch partition : partitions) {
-            estimatedBytes += partition.estimateReadableBytes(FetchQueue.LARGE_READ_BYTES);
+            estimatedBytes += partition.countReadableBytes(FetchQueue.LARGE_READ_BYTES);
         }
         queue.enqueueRead(
                 estimatedBytes,

@@ -65,7 +65,7 @@ final class LongPoll implements Runnable {
         ConsumerState consumer = session.getConsumerState();
         pacingIntervalMs = consumer.getPacingIntervalMs();
         for (PartitionFetch partition : partitions) {
-            readableBytes += partition.estimateReadableBytes(minBytes);
+            readableBytes += partition.countReadableBytes(minBytes);
             if (readableBytes >= minBytes) {
                 // These records were committed after the previous response, possibly right after it.
                 long endMs = computePacingEndMs(
@@ -137,7 +137,7 @@ final class LongPoll implements Runnable {
         PartitionListener(PartitionFetch partition, PartitionLeader leader) {
             this.partition = partition;
             this.leader = leader;
-            countedBytes = partition.estimateReadableBytes(minBytes);
+            countedBytes = partition.countReadableBytes(minBytes);
         }
 
         @Override
@@ -145,7 +145,7 @@ final class LongPoll implements Runnable {
             if (phase != Phase.LISTENING) {
                 return;
             }
-            long newBytes = partition.estimateReadableBytes(minBytes);
+            long newBytes = partition.countReadableBytes(minBytes);
             readableBytes += newBytes - countedBytes;
             countedBytes = newBytes;
             if (readableBytes >= minBytes) {

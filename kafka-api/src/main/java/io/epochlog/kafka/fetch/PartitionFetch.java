@@ -87,17 +87,14 @@ final class PartitionFetch {
                 : null;
     }
 
-    /** Estimates the readable bytes, positive if there are any, from the average record size unless fewer suffice. */
-    long estimateReadableBytes(int sufficientBytes) {
+    /** Returns the size of the readable batches. Those that have left the cache count as {@code sufficientBytes}: they are overdue. */
+    long countReadableBytes(int sufficientBytes) {
         PartitionLog log = findReadableLog();
         if (log == null) {
             return 0;
         }
-        long recordCount = log.getHighWatermark() - getOffset();
-        if (recordCount >= sufficientBytes) {
-            return recordCount;
-        }
-        return recordCount * Math.max(1, log.getSizeBytes() / (log.getLogEndOffset() - log.getLogStartOffset()));
+        long sizeBytes = sufficientBytes <= 1 ? sufficientBytes : log.countCommittedBytes(getOffset());
+        return sizeBytes < 0 ? sufficientBytes : sizeBytes;
     }
 
     /** P3: decides, as a part of {@code barrier}, whether the consumer has diverged or is out of range. */

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Uuid;
@@ -53,8 +52,7 @@ public final class MetadataHandler {
         responseCounter = metrics.createCounter("kafka_metadata_responses_total", "Metadata responses.");
         byteCounter = metrics.createCounter("kafka_metadata_bytes_total", "Bytes of Metadata responses.");
         refusalCounter = metrics.createCounter(
-                "kafka_metadata_refusals_total",
-                "Connections closed because of a backlog of Metadata requests.");
+                "kafka_metadata_refusals_total", "Connections closed because of a backlog of Metadata requests.");
         context.controller().addMetadataListener(cache::handleMetadataUpdate);
     }
 
@@ -110,15 +108,16 @@ public final class MetadataHandler {
     }
 
     /**
- * Lists the live brokers, or all of them while none is live, as after a pause of the whole cluster. librdkafka forgets
- * every broker that a response omits, and would have none left to ask.
- */
- private MetadataResponseData describeBrokers(MetadataImage image) {
+     * Lists the live brokers, or all of them while none is live, as after a pause of the whole cluster. librdkafka forgets
+     * every broker that a response omits, and would have none left to ask.
+     */
+    private MetadataResponseData describeBrokers(MetadataImage image) {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image));
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
- for (BrokerState broker : image.getBrokers()) { if (broker.live() || noneLive) {
+        for (BrokerState broker : image.getBrokers()) {
+            if (broker.live() || noneLive) {
                 Endpoint endpoint = broker.profile().kafkaEndpoint();
                 response.brokers()
                         .add(new MetadataResponseBroker()
@@ -207,21 +206,23 @@ public final class MetadataHandler {
         }
 
         /**
- * No response can stand in for the real one: clients replace their cache with it, and a group whose topic seems to
- * have no partitions assigns none. After a disconnect they keep the cache, and ask another broker.
- */
- @Override
- public void sendRefusal() {
-   refusalCounter.increment();
-   exchange.getSession().closeConnection();
-   exchange.completeWithoutResponse();
- }
+         * No response can stand in for the real one: clients replace their cache with it, and a group whose topic seems to
+         * have no partitions assigns none. After a disconnect they keep the cache, and ask another broker.
+         */
+        @Override
+        public void sendRefusal() {
+            refusalCounter.increment();
+            exchange.getSession().closeConnection();
+            exchange.completeWithoutResponse();
+        }
 
- private void sendTopics() {
+        private void sendTopics() {
             MetadataImage image = context.getImage();
             MetadataResponseData response = describeBrokers(image);
             if (requestedTopics == null) {
-                image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion())));
+                image.getTopics()
+                        .forEach(topic ->
+                                response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion())));
             } else {
                 Set<UUID> describedIds = new HashSet<>();
                 for (MetadataRequestTopic requested : new LinkedHashSet<>(requestedTopics)) {

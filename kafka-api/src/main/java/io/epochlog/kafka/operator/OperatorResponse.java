@@ -1,7 +1,7 @@
 package io.epochlog.kafka.operator;
 
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;

@@ -17,17 +17,17 @@ import org.apache.kafka.common.protocol.Errors;
 public final class InitProducerIdHandler {
     private static final long RETRY_DELAY_MS = 1_000;
 
-private final BrokerContext context;
+    private final BrokerContext context;
     private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>();
     private long nextProducerId;
     private long remainingIdCount;
- private long blockSize;
+    private long blockSize;
     private boolean allocating;
 
     public InitProducerIdHandler(BrokerContext context) {
         this.context = context;
- context.controller().addMetadataListener(_ -> allocateIfLow());
- context.getLoop().repeatEveryMs(RETRY_DELAY_MS, this::allocateIfLow);
+        context.controller().addMetadataListener(_ -> allocateIfLow());
+        context.getLoop().repeatEveryMs(RETRY_DELAY_MS, this::allocateIfLow);
     }
 
     public void handleRequest(Exchange exchange, InitProducerIdRequestData request) {
@@ -48,11 +48,11 @@ private final BrokerContext context;
                     .sendResponse(new InitProducerIdResponseData().setProducerId(nextProducerId++));
         }
         allocateIfLow();
- }
+    }
 
- /** The new block replaces the rest of the current one. */
- private void allocateIfLow() {
- if ((remainingIdCount == 0 || remainingIdCount < blockSize / 2) && !allocating) {
+    /** The new block replaces the rest of the current one. */
+    private void allocateIfLow() {
+        if ((remainingIdCount == 0 || remainingIdCount < blockSize / 2) && !allocating) {
             allocating = true;
             context.sendToController(new ControllerRequest.AllocateProducerIds(), 0, this::handleAllocation);
         }
@@ -63,7 +63,7 @@ private final BrokerContext context;
         if (reply instanceof ControllerReply.ProducerIdBlock block) {
             nextProducerId = block.firstProducerId();
             blockSize = block.count();
- remainingIdCount = blockSize;
+            remainingIdCount = blockSize;
             assignProducerIds();
             return;
         }

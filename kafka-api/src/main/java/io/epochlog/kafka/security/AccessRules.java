@@ -57,7 +57,7 @@ public final class AccessRules {
                     OperatorRequest.DescribeControllers _,
                     OperatorRequest.DescribeTopic _,
                     OperatorRequest.DescribeReplicas _,
- OperatorRequest.ListWritablePartitions _,
+                    OperatorRequest.ListWritablePartitions _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;
             default -> AclOperation.ALTER;
         };

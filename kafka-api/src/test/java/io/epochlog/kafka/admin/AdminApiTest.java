@@ -167,6 +167,7 @@ class AdminApiTest {
 
     @Test
     void forwardsElectionsAndOperatorDecisions() {
+        cluster.controller.requests.clear();
         cluster.moveLeader(topic, 1, 3);
         PartitionId partitionId = new PartitionId(topic.id(), 1);
         client.callApi(new ElectLeadersRequestData().setTopicPartitions(null), ElectLeadersResponseData.class);

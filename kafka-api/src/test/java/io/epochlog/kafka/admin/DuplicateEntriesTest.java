@@ -43,8 +43,10 @@ class DuplicateEntriesTest {
 
     @Test
     void refusesDeletionByBothNameAndId() {
-        var request = new DeleteTopicsRequestData().setTopics(List.of(
-                new DeleteTopicState().setName("events"), new DeleteTopicState().setTopicId(KafkaIds.toKafkaUuid(topic.id()))));
+        var request = new DeleteTopicsRequestData()
+                .setTopics(List.of(
+                        new DeleteTopicState().setName("events"),
+                        new DeleteTopicState().setTopicId(KafkaIds.toKafkaUuid(topic.id()))));
         assertRefused(client.callApi(request, DeleteTopicsResponseData.class).responses());
     }
 
@@ -52,25 +54,39 @@ class DuplicateEntriesTest {
     void refusesTwoPartitionCounts() {
         var request = new CreatePartitionsRequestData();
         for (int count : List.of(2, 3)) {
-            request.topics().add(new CreatePartitionsRequestData.CreatePartitionsTopic().setName("events").setCount(count));
+            request.topics()
+                    .add(new CreatePartitionsRequestData.CreatePartitionsTopic()
+                            .setName("events")
+                            .setCount(count));
         }
-        assertRefused(client.callApi(request, CreatePartitionsResponseData.class).results());
+        assertRefused(
+                client.callApi(request, CreatePartitionsResponseData.class).results());
     }
 
     @Test
     void refusesTwoSetsOfSettings() {
         var request = new AlterConfigsRequestData();
         for (int index = 0; index < 2; index++) {
-            request.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id()).setResourceName("events"));
+            request.resources()
+                    .add(new AlterConfigsRequestData.AlterConfigsResource()
+                            .setResourceType(ConfigResource.Type.TOPIC.id())
+                            .setResourceName("events"));
         }
         assertRefused(client.callApi(request, AlterConfigsResponseData.class).responses());
     }
 
     @Test
     void refusesTwoDeletionOffsets() {
-        var request = new DeleteRecordsRequestData().setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic().setName("events")
-                .setPartitions(List.of(new DeleteRecordsPartition().setOffset(3), new DeleteRecordsPartition().setOffset(1)))));
-        assertRefused(client.callApi(request, DeleteRecordsResponseData.class).topics().find("events").partitions());
+        var request = new DeleteRecordsRequestData()
+                .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
+                        .setName("events")
+                        .setPartitions(List.of(
+                                new DeleteRecordsPartition().setOffset(3),
+                                new DeleteRecordsPartition().setOffset(1)))));
+        assertRefused(client.callApi(request, DeleteRecordsResponseData.class)
+                .topics()
+                .find("events")
+                .partitions());
     }
 
     private void assertRefused(Iterable<?> results) {

@@ -69,21 +69,25 @@ class FetchTest {
     }
 
     @Test
- void comparesMinBytesWithSizeOfUnreadBatches() {
-   for (int sequence = 0; sequence < 2_000; sequence += 100) {
-     assertThat(producer.produceBatch(topic, 0, Requests.createBatch(sequence, 100, 1)).errorCode()).isZero();
-   }
-   producer.produceRecords(topic, 0, 2_000, 2_002, 1_500);
-   int unreadBytes = 2 * Requests.createBatch(0, 1, 1_500).sizeInBytes();
+    void comparesMinBytesWithSizeOfUnreadBatches() {
+        for (int sequence = 0; sequence < 2_000; sequence += 100) {
+            assertThat(producer.produceBatch(topic, 0, Requests.createBatch(sequence, 100, 1))
+                            .errorCode())
+                    .isZero();
+        }
+        producer.produceRecords(topic, 0, 2_000, 2_002, 1_500);
+        int unreadBytes = 2 * Requests.createBatch(0, 1, 1_500).sizeInBytes();
 
-   consumer.sendRequest(Requests.createFetch(topic, Requests.createPosition(0, 2_000)).setMinBytes(unreadBytes));
-   consumer.sendRequest(Requests.createFetch(topic, Requests.createPosition(0, 2_000)).setMinBytes(unreadBytes + 1));
-   cluster.simulation.runForMs(100);
+        consumer.sendRequest(
+                Requests.createFetch(topic, Requests.createPosition(0, 2_000)).setMinBytes(unreadBytes));
+        consumer.sendRequest(
+                Requests.createFetch(topic, Requests.createPosition(0, 2_000)).setMinBytes(unreadBytes + 1));
+        cluster.simulation.runForMs(100);
 
-   assertThat(consumer.getResponseCount()).isOne();
- }
+        assertThat(consumer.getResponseCount()).isOne();
+    }
 
- @Test
+    @Test
     void waitsForMinBytes() {
         consumer.sendRequest(Requests.createFetch(topic, Requests.createPosition(0, 0))
                 .setMinBytes(2_500)

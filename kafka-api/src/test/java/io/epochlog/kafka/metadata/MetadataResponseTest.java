@@ -27,7 +27,8 @@ class MetadataResponseTest {
                 .<MetadataRecord>mapToObj(index ->
                         new MetadataRecord.PutTopic(new UUID(9, index), "t".repeat(240) + index, TopicConfig.DEFAULTS))
                 .toList());
-        List<TestClient> clients = Stream.generate(() -> cluster.connectClient(1)).limit(250).toList();
+        List<TestClient> clients =
+                Stream.generate(() -> cluster.connectClient(1)).limit(250).toList();
         for (TestClient client : clients) {
             client.transportCongested = true;
             client.sendRequest(new MetadataRequestData().setTopics(null));
@@ -42,7 +43,11 @@ class MetadataResponseTest {
                 .allMatch(client -> client.getResponseCount() == 0);
         assertThat(clients)
                 .filteredOn(client -> !client.closed)
-                .map(client -> client.receiveResponse(MetadataResponseData.class).topics().find("events").partitions().size())
+                .map(client -> client.receiveResponse(MetadataResponseData.class)
+                        .topics()
+                        .find("events")
+                        .partitions()
+                        .size())
                 .containsOnly(2);
     }
 
@@ -59,7 +64,11 @@ class MetadataResponseTest {
 
     private List<Integer> fetchBrokerIds() {
         cluster.simulation.runForMs(10);
-        return cluster.connectClient(1).callApi(Requests.createMetadata("events"), MetadataResponseData.class).brokers().stream()
+        return cluster
+                .connectClient(1)
+                .callApi(Requests.createMetadata("events"), MetadataResponseData.class)
+                .brokers()
+                .stream()
                 .map(MetadataResponseBroker::nodeId)
                 .toList();
     }

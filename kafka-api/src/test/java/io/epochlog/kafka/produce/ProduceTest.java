@@ -194,9 +194,17 @@ class ProduceTest {
                         .errorCode())
                 .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
         cluster.getBroker(2).channel().disconnect();
- assertThat(IntStream.range(0, 2).mapToLong(_ -> cluster.connectClient(2).callApi(new InitProducerIdRequestData().setTransactionalId(null), InitProducerIdResponseData.class).producerId()))
-   .as("the block that broker 2 requested before it lost the controllers").containsExactly(1200L, 1201L);
- assertThat(cluster.connectClient(2).callApi(new InitProducerIdRequestData().setTransactionalId(null),
+        assertThat(IntStream.range(0, 2)
+                        .mapToLong(_ -> cluster.connectClient(2)
+                                .callApi(
+                                        new InitProducerIdRequestData().setTransactionalId(null),
+                                        InitProducerIdResponseData.class)
+                                .producerId()))
+                .as("the block that broker 2 requested before it lost the controllers")
+                .containsExactly(1200L, 1201L);
+        assertThat(cluster.connectClient(2)
+                        .callApi(
+                                new InitProducerIdRequestData().setTransactionalId(null),
                                 InitProducerIdResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());

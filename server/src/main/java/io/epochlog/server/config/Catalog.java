@@ -1,6 +1,5 @@
 package io.epochlog.server.config;
 
-import io.epochlog.runtime.KeySpelling;
 import static io.epochlog.server.config.ValueType.createChoice;
 import static io.epochlog.server.config.ValueType.createRange;
 
@@ -11,6 +10,7 @@ import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.raft.RaftSettings;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.KeySpelling;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.server.client.ClientLimits;
@@ -18,13 +18,11 @@ import io.epochlog.storage.AdoptionSettings;
 import io.epochlog.storage.StorageSettings;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every configuration key. A test keeps docs/configuration.md equal to {@link #formatTable}. */

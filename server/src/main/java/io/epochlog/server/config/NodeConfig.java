@@ -180,9 +180,12 @@ public final class NodeConfig {
                 && getValue(Catalog.ADVERTISED_HOST).isEmpty()) {
             throw new OperatorException(listenHost + " is a wildcard, so advertised.host is required");
         }
-        if (getValue(Catalog.ADVERTISED_HOST).filter(host -> host.matches("[0.:]+")).isPresent()) {
- throw new OperatorException("advertised.host is a wildcard, to which clients cannot connect"); }
- if (getPeerAddress().equals(getMetricsAddress())
+        if (getValue(Catalog.ADVERTISED_HOST)
+                .filter(host -> host.matches("[0.:]+"))
+                .isPresent()) {
+            throw new OperatorException("advertised.host is a wildcard, to which clients cannot connect");
+        }
+        if (getPeerAddress().equals(getMetricsAddress())
                 || (isBroker() && List.of(getPeerAddress(), getMetricsAddress()).contains(getKafkaAddress()))) {
             throw new OperatorException("kafka.port=%d, peer.port=%d and metrics.port=%d must differ"
                     .formatted(

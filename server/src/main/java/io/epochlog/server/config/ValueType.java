@@ -1,7 +1,7 @@
 package io.epochlog.server.config;
 
-import java.net.Inet6Address;
 import io.epochlog.runtime.network.Endpoint;
+import java.net.Inet6Address;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,12 +34,15 @@ public record ValueType<T>(String expectedForm, Function<String, T> parser) {
     static final ValueType<Boolean> BOOLEAN = new ValueType<>(
             "true or false", createChoice("true", "false").parser.andThen(Boolean::valueOf));
     static final ValueType<String> HOST = new ValueType<>("a host name or IP address, without a port", text -> {
- requireValid(text.matches("[\\w.:%-]{1,255}"));
- if (text.contains(":")) { var _ = Inet6Address.ofLiteral(text); }
- return text; });
+        requireValid(text.matches("[\\w.:%-]{1,255}"));
+        if (text.contains(":")) {
+            var _ = Inet6Address.ofLiteral(text);
+        }
+        return text;
+    });
     static final ValueType<String> LABEL = createText("up to 255 printable characters", "\\P{Cc}{0,255}");
     static final ValueType<String> PATH = new ValueType<>("a path in the encoding of LANG, not a list", text -> {
- requireValid(text.matches("[^\\p{Cc},;]+") && !text.matches(".*[:\\s]/.*"));
+        requireValid(text.matches("[^\\p{Cc},;]+") && !text.matches(".*[:\\s]/.*"));
         return Path.of(text).toString();
     });
     static final ValueType<Map<Integer, Endpoint>> CONTROLLERS =

@@ -75,23 +75,24 @@ final class FullDiskTest {
     }
 
     @Test
- void commitsGroupOffsetsButNoRecordsWhileAllDisksAreFull() throws IOException {
-   scenario.connectClient(A).findCoordinatorId();
-   scenario.runForMs(2_000);
-   fillDisks(A, B, C);
-   long logEndOffset = scenario.getLog(scenario.getLeaderId()).getLogEndOffset();
+    void commitsGroupOffsetsButNoRecordsWhileAllDisksAreFull() throws IOException {
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+        fillDisks(A, B, C);
+        long logEndOffset = scenario.getLog(scenario.getLeaderId()).getLogEndOffset();
 
-   KafkaTestClient client = scenario.connectClient(scenario.connectClient(A).findCoordinatorId());
-   for (int offset = 1; offset <= 20; offset++) {
-     assertThat(client.commitGroupOffset(offset)).isEqualTo("committed");
-     sendRecordToLeader();
-   }
+        KafkaTestClient client =
+                scenario.connectClient(scenario.connectClient(A).findCoordinatorId());
+        for (int offset = 1; offset <= 20; offset++) {
+            assertThat(client.commitGroupOffset(offset)).isEqualTo("committed");
+            sendRecordToLeader();
+        }
 
-   assertThat(List.of(A, B, C)).allMatch(this::isDiskFull);
-   assertThat(scenario.getLog(scenario.getLeaderId()).getLogEndOffset()).isEqualTo(logEndOffset);
- }
+        assertThat(List.of(A, B, C)).allMatch(this::isDiskFull);
+        assertThat(scenario.getLog(scenario.getLeaderId()).getLogEndOffset()).isEqualTo(logEndOffset);
+    }
 
- /** Free space is measured after writes, so it commits records until the brokers report a full disk. */
+    /** Free space is measured after writes, so it commits records until the brokers report a full disk. */
     private void fillDisks(int... brokerIds) throws IOException {
         for (int index = brokerIds.length - 1; index >= 0; index--) {
             int brokerId = brokerIds[index];

@@ -33,25 +33,36 @@ class FullFileSystemTest {
     @Test
     void groupsJoinCommitAndResumeWhileAllDisksAreFull() throws Exception {
         assumeTrue(
-                new TestProcess("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", directory.toString()).run().exitCode() == 0,
+                new TestProcess("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", directory.toString())
+                                .run()
+                                .exitCode()
+                        == 0,
                 "cannot mount a tmpfs");
         try (TemporaryCluster cluster = TemporaryCluster.start(directory, ClusterSpec.DEFAULTS)) {
             StockClients clients = new StockClients(cluster.getCluster().getBootstrapServers());
             String topic = clients.createTopic("events", 1);
             List<LogRecord> records = clients.produceRecords(topic, 10);
             long paddingBytes = Files.getFileStore(directory).getUsableSpace() - FREE_BYTES;
-            new TestProcess("fallocate", "-l", "" + paddingBytes, directory.resolve("padding").toString()).run().assertSuccess();
+            new TestProcess(
+                            "fallocate",
+                            "-l",
+                            "" + paddingBytes,
+                            directory.resolve("padding").toString())
+                    .run()
+                    .assertSuccess();
             assertThatThrownBy(() -> {
                         // Brokers measure their free space after writes.
                         for (int attempt = 0; attempt < 1_000; attempt++) {
-                            clients.produceRecords(topic, 1, Map.of("delivery.timeout.ms", 3_000, "request.timeout.ms", 2_000));
+                            clients.produceRecords(
+                                    topic, 1, Map.of("delivery.timeout.ms", 3_000, "request.timeout.ms", 2_000));
                         }
                     })
                     .hasCauseInstanceOf(RetriableException.class);
 
             for (String protocol : List.of("classic", "consumer")) {
                 for (int offset = 0; offset < 2; offset++) {
-                    try (KafkaConsumer<String, String> consumer = clients.createConsumer(Map.of("group.id", protocol, "group.protocol", protocol))) {
+                    try (KafkaConsumer<String, String> consumer =
+                            clients.createConsumer(Map.of("group.id", protocol, "group.protocol", protocol))) {
                         consumer.subscribe(List.of(topic));
                         assertThat(StockClients.pollRecords(consumer, 1)).startsWith(records.get(offset));
                         consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset + 1)));

@@ -2,9 +2,9 @@ package io.epochlog.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
-import io.epochlog.launcher.Installation;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.ExternalPrograms;
 import io.epochlog.systemtests.fixture.LogRecord;
@@ -43,8 +43,12 @@ class OutageTest {
         List<LogRecord> records = clients.produceRecords(topic, 30);
         assertThat(clients.readTopic(topic)).isEqualTo(records);
         fixture.createCommand("produce", topic).setInput("a\rb\r").run().assertSuccess();
-        assertThat(clients.readTopic(topic)).extracting(LogRecord::value).hasSize(32).contains("a", "b");
-        assertThat(control.runCommand("cluster", "health").assertExitCode(3).output()).startsWith("degraded: 3 live brokers");
+        assertThat(clients.readTopic(topic))
+                .extracting(LogRecord::value)
+                .hasSize(32)
+                .contains("a", "b");
+        assertThat(control.runCommand("cluster", "health").assertExitCode(3).output())
+                .startsWith("degraded: 3 live brokers");
 
         cluster.killNode(2);
         assertThat(control.runCommand("cluster", "health").assertExitCode(4).output())
@@ -68,11 +72,15 @@ class OutageTest {
         StockClients clients = fixture.getClients();
         String topic = clients.createTopic("events", 1);
         try (Admin admin = clients.createAdmin()) {
-            admin.alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0))).all().get();
+            admin.alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
+                    .all()
+                    .get();
         }
         try (TestProcess consumer = new TestProcess(
                         ExternalPrograms.requirePython(),
-                        Installation.getHomeDirectory().resolve("system-tests/src/test/clients/confluent_client.py").toString(),
+                        Installation.getHomeDirectory()
+                                .resolve("system-tests/src/test/clients/confluent_client.py")
+                                .toString(),
                         "consume",
                         fixture.getBootstrapServers(),
                         topic)
