@@ -2,11 +2,20 @@ package io.epochlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The quick campaign, and the reproducibility of its seeds. */
 final class CampaignTest {
     @Test
+    void firstSeedsKeepEveryPromise() throws InterruptedException {
+        Campaign.Report report = Campaign.runSeeds(1, 200, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+
+        assertThat(report.failures()).isEmpty();
+    }
+
+    @Test
+    @Tag("long")
     void quickCampaignKeepsEveryPromiseAndReachesEveryRareBranch() throws InterruptedException {
         Campaign.Report report = Campaign.runSeeds(
                 1, Campaign.MIN_SEEDS_FOR_COVERAGE, Runtime.getRuntime().availableProcessors(), 1, _ -> {});

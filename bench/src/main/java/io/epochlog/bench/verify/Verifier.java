@@ -205,6 +205,11 @@ public final class Verifier {
             OffsetGaps gaps = ledgers[partitionIndex].getGaps();
             long index = gaps.computeIndex(offset);
             if (!checkOffsetRange(partitionIndex, index)) {
+                if (nextOffset >= 0 && gaps.computeIndex(nextOffset) < ledgers[partitionIndex].getRequiredEndOffset()) {
+                    reportViolation(
+                            ViolationKind.LOST,
+                            "received offset " + offset + " instead of offset " + nextOffset + ", which clients saw");
+                }
                 return null;
             }
             checkPosition(offset, gaps);

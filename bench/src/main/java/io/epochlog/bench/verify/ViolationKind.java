@@ -14,7 +14,7 @@ public enum ViolationKind {
     GAP,
     /** A group never received an offset that was acknowledged or is in the log. */
     MISSING,
-    /** The log ends before an offset that was acknowledged or delivered. */
+    /** The log ends before, or has an undeclared gap at, an offset that was acknowledged or delivered. */
     LOST,
     /** A group resumed below an offset whose commit had been confirmed. */
     COMMIT_LOST,

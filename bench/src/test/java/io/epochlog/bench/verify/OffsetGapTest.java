@@ -35,7 +35,7 @@ class OffsetGapTest {
     void rejectsUndeclaredGap() {
         observer.verifier.declareOffsetGap(1, 0, GAP_END);
         assertThat(finishHistory(0, 1, GAP_END, GAP_END + 1))
-                .contains(ViolationKind.INVALID_OFFSET, ViolationKind.MISSING);
+                .contains(ViolationKind.INVALID_OFFSET, ViolationKind.LOST, ViolationKind.MISSING);
     }
 
     @Test

@@ -91,8 +91,12 @@ class DataCompatibilityTest {
                     .isEqualTo(sequence);
         }
 
-        // A replica that could not be read would be repaired from a peer, which clients do not notice.
         fixture.runCommandInJvm("cluster", "verify").assertSuccess();
+        assertNoRepair(cluster);
+    }
+
+    /** A replica that could not be read would be repaired from a peer, which clients do not notice. */
+    static void assertNoRepair(LocalCluster cluster) throws IOException {
         for (NodeSpec node : cluster.getSpec().listNodes()) {
             assertThat(Files.readString(cluster.getDirectory().getLogFile(node.id())))
                     .doesNotContainPattern(

@@ -11,6 +11,7 @@ import io.epochlog.bench.measure.LatencySeries;
 import io.epochlog.bench.measure.RunStatistics;
 import io.epochlog.bench.verify.Verification;
 import io.epochlog.bench.verify.Verifier;
+import io.epochlog.bench.verify.ViolationKind;
 import io.epochlog.bench.workload.Workload;
 import io.epochlog.bench.workload.WorkloadParser;
 import io.epochlog.launcher.Polling;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -221,10 +223,13 @@ public final class VerifiedLoad implements AutoCloseable {
         try (TopicAdmin admin = new TopicAdmin(context.workload(), context.bootstrapServers(), context.names())) {
             verifier.checkLogEndOffsets(admin::listEndOffsets);
         }
-        // The final check names the offsets that are missing after a timeout.
+        // The final check names the offsets that are missing after a timeout. After an undeclared gap, the new group
+        // reads on until it shows which records are lost.
         Polling.waitUntil(
                 StockClients.TIMEOUT,
-                () -> verifier.isDrained() || getProgress().violationCount() > 0);
+                () -> verifier.isDrained()
+                        || !Set.of(ViolationKind.INVALID_OFFSET)
+                                .containsAll(getProgress().violationsByKind().keySet()));
         close();
         return verifier.finish();
     }

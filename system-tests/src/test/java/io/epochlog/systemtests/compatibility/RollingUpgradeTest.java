@@ -1,0 +1,101 @@
+package io.epochlog.systemtests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.launcher.LocalCluster;
+import io.epochlog.systemtests.compatibility.SelectedRelease.Release;
+import io.epochlog.systemtests.faults.ClusterControl;
+import io.epochlog.systemtests.faults.VerifiedLoad;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.LogRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The upgrade procedure of docs/installation.md, from the real previous release and under verified load. */
+@Tag("long")
+@Tag("timed")
+@EnabledIfEnvironmentVariable(named = SelectedRelease.HOME_VARIABLE, matches = ".+")
+class RollingUpgradeTest {
+    private static final List<Integer> NODE_IDS = List.of(1000, 1001, 1002, 0, 1, 2);
+    private static final String BULK_TOPIC = "bulk";
+
+    private final SelectedRelease program = new SelectedRelease();
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture(
+            ClusterSpec.DEFAULTS.withSettings(Map.of("storage.checkpoint.interval.bytes", "1048576")), program);
+
+    private final ClusterControl control = new ClusterControl(fixture);
+    private final List<LogRecord> bulkRecords = new ArrayList<>();
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void writeFilesOfPreviousRelease() throws Exception {
+        cluster = fixture.getCluster();
+        fixture.getClients().createTopic(BULK_TOPIC, 3);
+        appendAndReadBulkRecords();
+    }
+
+    @Test
+    void rollsBackBeforeFinalization() throws Exception {
+        try (VerifiedLoad load = new VerifiedLoad(fixture)) {
+            restartNodes(load, Release.CURRENT, NODE_IDS);
+            restartNodes(load, Release.PREVIOUS, NODE_IDS);
+            verifyCluster(load);
+        }
+    }
+
+    @Test
+    void finalizesUnderLoadOnceEveryNodeIsUpgraded() throws Exception {
+        try (VerifiedLoad load = new VerifiedLoad(fixture)) {
+            restartNodes(load, Release.CURRENT, NODE_IDS.subList(0, 5));
+            control.runCommand("cluster", "finalize-upgrade").assertFailure("[2]");
+            restartNodes(load, Release.CURRENT, List.of(2));
+
+            load.assertFailover(
+                    "finalize-upgrade",
+                    () -> control.runCommand("cluster", "finalize-upgrade").assertSuccess());
+            appendAndReadBulkRecords();
+
+            cluster.killCluster();
+            cluster.startCluster();
+            verifyCluster(load);
+        }
+    }
+
+    private void restartNodes(VerifiedLoad load, Release release, List<Integer> nodeIds) throws Exception {
+        program.selectRelease(release);
+        for (int nodeId : nodeIds) {
+            load.assertFailover("restart of node " + nodeId + " with release " + release, () -> restartNode(nodeId));
+        }
+        appendAndReadBulkRecords();
+    }
+
+    private void restartNode(int nodeId) {
+        cluster.stopNode(nodeId);
+        cluster.startCluster();
+        control.waitForActiveController();
+        control.runCommand("cluster", "health", "--wait", "90s").assertSuccess();
+    }
+
+    /** A new producer writes 3 MB, so that every broker takes checkpoints and writes segments in each phase. */
+    private void appendAndReadBulkRecords() throws Exception {
+        bulkRecords.addAll(fixture.getClients().produceRecords(BULK_TOPIC, 15_000));
+        Collections.sort(bulkRecords);
+        assertThat(fixture.getClients().readTopic(BULK_TOPIC)).isEqualTo(bulkRecords);
+    }
+
+    private void verifyCluster(VerifiedLoad load) throws Exception {
+        appendAndReadBulkRecords();
+        load.verifyHistory();
+        DataCompatibilityTest.assertNoRepair(cluster);
+    }
+}
