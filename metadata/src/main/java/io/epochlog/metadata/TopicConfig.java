@@ -56,6 +56,10 @@ public record TopicConfig(
         return Integer.parseInt(getValue(TopicSetting.MAX_MESSAGE_BYTES));
     }
 
+    public long getMaxTimestampAheadMs() {
+        return Long.parseLong(getValue(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS));
+    }
+
     public boolean isIdempotenceRequired() {
         return Boolean.parseBoolean(getValue(TopicSetting.REQUIRE_IDEMPOTENCE));
     }

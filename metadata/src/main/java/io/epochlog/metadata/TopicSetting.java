@@ -27,11 +27,17 @@ public enum TopicSetting {
             "Writes are refused while fewer replicas are in sync; at least 2."),
     MAX_MESSAGE_BYTES(
             "max.message.bytes", "1048588", 61, 16 << 20, "The largest record batch, in bytes; at most 16 MiB."),
+    MESSAGE_TIMESTAMP_AFTER_MAX_MS(
+            "message.timestamp.after.max.ms",
+            "3600000",
+            0,
+            Long.MAX_VALUE,
+            "Milliseconds by which a record's timestamp may be ahead of the brokers' time."),
     REQUIRE_IDEMPOTENCE(
             "require.idempotence",
             "true",
             List.of("true", "false"),
-            "Whether batches without a producer ID are refused."),
+            "Whether batches without a producer ID are refused, unless sent with acks=0."),
     CLEANUP_POLICY("cleanup.policy", "delete", List.of("delete"), "Only delete: key compaction is not supported."),
     COMPRESSION_TYPE(
             "compression.type",

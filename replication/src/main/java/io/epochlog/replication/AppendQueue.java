@@ -2,7 +2,9 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.AppendResult.Status;
+import io.epochlog.replication.SequencePolicy.Decision;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.SequenceCheck;
 import java.nio.ByteBuffer;
@@ -10,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's batches from arrival to acknowledgement: admission (R4), deduplication (P4) and commit (R5). */
 final class AppendQueue {
@@ -23,6 +26,8 @@ final class AppendQueue {
     private final Leader leader;
     private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>(2);
     private final Deque<PendingAcknowledgement> pendingAcknowledgements = new ArrayDeque<>(2);
+    private final SequencePolicy policy;
+    private final ComparisonQueue comparisons;
     private boolean loadingProducer;
     private long commitLatencyMs;
     private long nextHandOverMs = Long.MIN_VALUE;
@@ -31,22 +36,28 @@ final class AppendQueue {
         this.leaderSet = leaderSet;
         this.leader = leader;
         context = leaderSet.getContext();
+        policy = new SequencePolicy(leader, leaderSet.getRetryMemory(), context.clock());
+        comparisons = new ComparisonQueue(leader.getLog(), leaderSet.getRetryMemory(), batches -> {
+            batches.reversed().forEach(waitingBatches::addFirst);
+            processWaiting();
+        });
     }
 
     boolean isEmpty() {
-        return waitingBatches.isEmpty() && pendingAcknowledgements.isEmpty();
+        return waitingBatches.isEmpty() && pendingAcknowledgements.isEmpty() && comparisons.isEmpty();
     }
 
     long getCommitLatencyMs() {
         return commitLatencyMs;
     }
 
-    void submitBatch(ByteBuffer batch, Consumer<AppendResult> callback) {
+    void submitBatch(ByteBuffer batch, long connectionId, Consumer<AppendResult> callback) {
         if (!leader.isServing()) {
             callback.accept(createRefusal(Status.NOT_LEADER));
             return;
         }
-        waitingBatches.add(new WaitingBatch(batch, callback, context.clock().getActiveMs()));
+        waitingBatches.add(
+                new WaitingBatch(batch, connectionId, callback, context.clock().getActiveMs(), null));
         if (leaderSet.hasBackloggedQueues()) {
             // Queues take turns; otherwise new batches would use all room, and the waiting ones would time out.
             leaderSet.awaitDisk(this);
@@ -63,9 +74,13 @@ final class AppendQueue {
                 return;
             }
             WaitingBatch next = waitingBatches.getFirst();
-            SequenceCheck check = checkSequence(next.batch());
+            if (comparisons.offerBatch(next)) {
+                waitingBatches.removeFirst();
+                continue;
+            }
+            SequenceCheck check = checkSequence(next.bytes());
             if (check instanceof SequenceCheck.NotLoaded) {
-                loadProducer(next.batch());
+                loadProducer(next.bytes());
             } else {
                 processBatch(waitingBatches.removeFirst(), check);
             }
@@ -93,23 +108,29 @@ final class AppendQueue {
                 pendingAcknowledgements.isEmpty()
                         ? Long.MAX_VALUE
                         : pendingAcknowledgements.getFirst().arrivalMs());
-        if (!isEmpty()
-                && (!leader.hasEnoughReplicas()
-                        || context.clock().getActiveMs() - oldestArrivalMs > APPEND_TIMEOUT_MS)) {
+        long minArrivalMs = context.clock().getActiveMs() - APPEND_TIMEOUT_MS;
+        if (!isEmpty() && (!leader.hasEnoughReplicas() || oldestArrivalMs < minArrivalMs)) {
             failAll(Status.NOT_ENOUGH_REPLICAS, Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+        }
+        for (WaitingBatch batch : comparisons.removeArrivedBefore(minArrivalMs)) {
+            refuseUndecided(batch);
         }
     }
 
     void failAll(Status waitingStatus, Status appendedStatus) {
         List<PendingAcknowledgement> appended = List.copyOf(pendingAcknowledgements);
-        List<WaitingBatch> waiting = List.copyOf(waitingBatches);
+        List<WaitingBatch> waiting = comparisons.removeArrivedBefore(Long.MAX_VALUE);
+        waiting.addAll(waitingBatches);
         pendingAcknowledgements.clear();
         waitingBatches.clear();
+        policy.clearRefusals();
+        appended.stream()
+                .filter(pending -> pending.result().status() == Status.COMMITTED)
+                .forEach(pending -> policy.recordUndecidedBatch(pending.producerId(), pending.requiredOffset()));
         appended.forEach(pending -> pending.callback().accept(createRefusal(appendedStatus)));
         waiting.forEach(batch -> batch.callback().accept(createRefusal(waitingStatus)));
     }
 
-    /** P4. */
     private SequenceCheck checkSequence(ByteBuffer batch) {
         int position = batch.position();
         long producerId = BatchHeader.getProducerId(batch, position);
@@ -134,33 +155,35 @@ final class AppendQueue {
 
     private void processBatch(WaitingBatch waiting, SequenceCheck check) {
         if (!leader.hasEnoughReplicas()) {
-            waiting.callback().accept(createRefusal(Status.NOT_ENOUGH_REPLICAS));
+            refuseUndecided(waiting);
             return;
         }
-        int offsetCount =
-                BatchHeader.getOffsetCount(waiting.batch(), waiting.batch().position());
-        switch (check) {
-            case SequenceCheck.Next() -> appendBatch(waiting, offsetCount);
-            case SequenceCheck.Duplicate(long baseOffset) -> {
-                context.metrics().duplicateBatches.increment();
-                awaitCommit(waiting, baseOffset + offsetCount, new AppendResult(Status.COMMITTED, baseOffset));
+        switch (policy.decideBatch(waiting, check)) {
+            case Decision.Append() -> appendBatch(waiting, null);
+            case Decision.AppendRemainder(BatchMatch.StoredPrefix prefix) -> appendBatch(waiting, prefix);
+            case Decision.Compare() -> {
+                BatchMatch match = comparisons.startComparison(waiting, check);
+                if (match != null) {
+                    processBatch(waiting.withMatch(match), check);
+                }
             }
-            case SequenceCheck.OldDuplicate(long requiredOffset) -> {
+            case Decision.Retry() -> waiting.callback().accept(createRefusal(Status.SEQUENCE_GAP));
+            case Decision.Acknowledge(long requiredOffset, AppendResult result) -> {
                 context.metrics().duplicateBatches.increment();
-                awaitCommit(waiting, requiredOffset, new AppendResult(Status.OLD_DUPLICATE, -1));
+                awaitCommit(waiting, requiredOffset, result);
             }
-            case SequenceCheck.Gap() -> waiting.callback().accept(createRefusal(Status.SEQUENCE_GAP));
-            case SequenceCheck.StaleEpoch() -> waiting.callback().accept(createRefusal(Status.STALE_PRODUCER_EPOCH));
-            case SequenceCheck.NotLoaded() -> throw new IllegalStateException("the producer entry is not loaded");
+            // If an earlier batch gets a retriable error, so does this one, or the client would renumber the earlier
+            // one.
+            case Decision.Fail(Status status) -> awaitCommit(waiting, 0, waiting.createResult(status, -1));
         }
     }
 
-    private void appendBatch(WaitingBatch waiting, int offsetCount) {
-        // P4: checked after deduplication, because the limit can have been lowered since the original was appended.
-        if (waiting.batch().remaining() > leader.getMaxBatchBytes()) {
-            waiting.callback().accept(createRefusal(Status.TOO_LARGE));
-            return;
-        }
+    private void refuseUndecided(WaitingBatch waiting) {
+        policy.recordArrival(waiting);
+        waiting.callback().accept(createRefusal(Status.NOT_ENOUGH_REPLICAS));
+    }
+
+    private void appendBatch(WaitingBatch waiting, BatchMatch.@Nullable StoredPrefix prefix) {
         if (!leader.hasDiskSpace()) {
             requestHandOver();
             waiting.callback().accept(createRefusal(Status.DISK_FULL));
@@ -168,12 +191,17 @@ final class AppendQueue {
         }
         PartitionLog log = leader.getLog();
         leader.fillOffsetGap();
-        long baseOffset = log.getLogEndOffset();
-        BatchHeader.assignPosition(waiting.batch(), waiting.batch().position(), baseOffset, leader.getEpoch());
-        log.append(waiting.batch(), context.getAppendTimeMs());
-        context.metrics().appendedRecords.add(offsetCount);
-        leader.handleAppend(waiting.batch().remaining());
-        awaitCommit(waiting, baseOffset + offsetCount, new AppendResult(Status.COMMITTED, baseOffset));
+        long reportedOffset = log.getLogEndOffset();
+        if (prefix != null) {
+            reportedOffset = prefix.endOffset() == reportedOffset ? prefix.baseOffset() : -1;
+        }
+        ByteBuffer batch = prefix == null ? waiting.bytes() : prefix.remainder();
+        BatchHeader.assignPosition(batch, batch.position(), log.getLogEndOffset(), leader.getEpoch());
+        log.append(batch, context.getAppendTimeMs());
+        long endOffset = log.getLogEndOffset();
+        context.metrics().appendedRecords.add(BatchHeader.getOffsetCount(batch, batch.position()));
+        leader.handleAppend(batch.remaining());
+        awaitCommit(waiting, endOffset, waiting.createResult(Status.COMMITTED, reportedOffset));
     }
 
     /** P5: asks for a leader whose disk has space. */
@@ -188,8 +216,8 @@ final class AppendQueue {
     }
 
     private void awaitCommit(WaitingBatch waiting, long requiredOffset, AppendResult result) {
-        pendingAcknowledgements.add(
-                new PendingAcknowledgement(requiredOffset, result, waiting.callback(), waiting.arrivalMs()));
+        pendingAcknowledgements.add(new PendingAcknowledgement(
+                waiting.getProducerId(), requiredOffset, result, waiting.callback(), waiting.arrivalMs()));
         acknowledgeCommitted();
     }
 
@@ -197,8 +225,10 @@ final class AppendQueue {
         return new AppendResult(status, -1);
     }
 
-    private record WaitingBatch(ByteBuffer batch, Consumer<AppendResult> callback, long arrivalMs) {}
-
     private record PendingAcknowledgement(
-            long requiredOffset, AppendResult result, Consumer<AppendResult> callback, long arrivalMs) {}
+            long producerId,
+            long requiredOffset,
+            AppendResult result,
+            Consumer<AppendResult> callback,
+            long arrivalMs) {}
 }

@@ -1,12 +1,21 @@
 package io.epochlog.replication;
 
-/** The outcome of {@link PartitionLeader#append}. {@code baseOffset} is -1 unless the status is {@code COMMITTED}. */
-public record AppendResult(Status status, long baseOffset) {
+/**
+ * The outcome of {@link PartitionLeader#append}.
+ *
+ * @param baseOffset -1 unless the status is {@code COMMITTED} and the records have consecutive offsets
+ * @param sequenceReused whether the log holds other records under the batch's sequences, which is a client's bug
+ */
+public record AppendResult(Status status, long baseOffset, boolean sequenceReused) {
+    public AppendResult(Status status, long baseOffset) {
+        this(status, baseOffset, false);
+    }
+
     /** What happened to the batch. */
     public enum Status {
         /** The batch, or the original that it repeats, is committed. */
         COMMITTED,
-        /** The batch repeats a committed one whose offset is no longer recorded. */
+        /** The batch has the sequences of committed records that retention has deleted. */
         OLD_DUPLICATE,
         /** The batch may or may not be appended and commit later. */
         NOT_LEADER,
@@ -20,6 +29,12 @@ public record AppendResult(Status status, long baseOffset) {
         STALE_PRODUCER_EPOCH,
         /** Refused before appending: the batch repeats no earlier one, and exceeds the topic's size limit. */
         TOO_LARGE,
+        /** Like {@code TOO_LARGE}, after the client has twice sent the batch again without splitting it. */
+        UNSPLITTABLE,
+        /** Refused before appending: the batch repeats no earlier one, and has a timestamp too far in the future. */
+        TIMESTAMP_AHEAD,
+        /** Refused before appending: the log may or may not hold the batch's records. */
+        CONFLICT,
         /** Refused before appending. */
         DISK_FULL
     }

@@ -41,6 +41,7 @@ final class Leader implements Role, PartitionLeader {
     private final Set<LeaderListener> listeners = new ObjectLinkedOpenHashSet<>(4);
 
     private TopicConfig config = TopicConfig.DEFAULTS;
+    private BatchLimits limits = BatchLimits.NONE;
     private int minInSyncCount;
     private boolean internal;
     private List<Integer> throttledBrokerIds = List.of();
@@ -113,6 +114,11 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
+    public long getMaxValidTimestampMs() {
+        return limits.getMaxTimestampMs(context.getAppendTimeMs());
+    }
+
+    @Override
     public void addListener(LeaderListener listener) {
         listeners.add(listener);
     }
@@ -123,8 +129,8 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
-    public void append(ByteBuffer batch, Consumer<AppendResult> callback) {
-        appends.submitBatch(batch, callback);
+    public void appendFromClient(ByteBuffer batch, long connectionId, Consumer<AppendResult> callback) {
+        appends.submitBatch(batch, connectionId, callback);
         startWatching();
     }
 
@@ -183,6 +189,7 @@ final class Leader implements Role, PartitionLeader {
             return;
         }
         config = topic.config();
+        limits = BatchLimits.createFor(topic);
         internal = topic.isInternal();
         minInSyncCount = config.getMinInSyncReplicas();
         leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit());
@@ -229,9 +236,8 @@ final class Leader implements Role, PartitionLeader {
         return throttledBrokerIds.contains(brokerId) && hasEnoughReplicas();
     }
 
-    /** The group coordinator sizes the batches of the internal topic itself. */
-    int getMaxBatchBytes() {
-        return internal ? Integer.MAX_VALUE : config.getMaxMessageBytes();
+    AppendResult.@Nullable Status findLimitViolation(ByteBuffer batch) {
+        return limits.findViolation(batch, context.getAppendTimeMs());
     }
 
     /** Consumer groups write into the disk's reserve, so that they can resume and commit while records are refused. */

@@ -38,6 +38,7 @@ final class LeaderSet {
     private final Map<Integer, LeaderSession> sessions = new LinkedHashMap<>();
     private final Set<Leader> watchedLeaders = new LinkedHashSet<>();
     private final Set<AppendQueue> backloggedQueues = new LinkedHashSet<>();
+    private final RetryMemory retryMemory = new RetryMemory();
     private final MetadataRefresher refresher;
     private final RetentionTask retention;
     private final PacedTask sendTask;
@@ -69,6 +70,10 @@ final class LeaderSet {
 
     ReassignmentThrottle getThrottle() {
         return throttle;
+    }
+
+    RetryMemory getRetryMemory() {
+        return retryMemory;
     }
 
     MetadataRefresher getRefresher() {
@@ -221,6 +226,7 @@ final class LeaderSet {
         int tickMultiple = Math.clamp(Math.ceilDiv(sessions.size(), SESSIONS_PER_SEND_INTERVAL), 1, MAX_TICK_MULTIPLE);
         sendTask.setIntervalNanos(tickMultiple * context.settings().sendIntervalNanos());
         List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
+        retryMemory.expireStates(context.clock().getActiveMs());
         reviewWatchedLeaders();
     }
 

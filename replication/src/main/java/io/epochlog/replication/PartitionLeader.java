@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * exactly once, possibly inside the call, and within a few seconds.
  */
 public interface PartitionLeader {
+    long NO_CONNECTION_ID = -1;
+
     PartitionId getPartitionId();
 
     int getEpoch();
@@ -38,6 +40,9 @@ public interface PartitionLeader {
     /** Returns how long the oldest batch of the latest commit had waited for it. */
     long getCommitLatencyMs();
 
+    /** Returns the highest record timestamp that the topic accepts now. */
+    long getMaxValidTimestampMs();
+
     void addListener(LeaderListener listener);
 
     void removeListener(LeaderListener listener);
@@ -46,8 +51,15 @@ public interface PartitionLeader {
      * Appends one validated batch, whose buffer the leader takes over and stamps with offset and epoch. Batches are
      * appended in call order, and wait while the epoch starts or the disk is behind. A batch without a producer ID is not
      * deduplicated; after a result other than {@code COMMITTED}, later batches may still be appended.
+     *
+     * @param connectionId identifies the client's connection, which tells its retries from delayed copies
      */
-    void append(ByteBuffer batch, Consumer<AppendResult> callback);
+    void appendFromClient(ByteBuffer batch, long connectionId, Consumer<AppendResult> callback);
+
+    /** Like {@link #appendFromClient}, for the broker's own batches. */
+    default void append(ByteBuffer batch, Consumer<AppendResult> callback) {
+        appendFromClient(batch, NO_CONNECTION_ID, callback);
+    }
 
     /** R10: reports true if, at some time after this call, no later leader had committed anything. */
     void confirmLeadership(Consumer<Boolean> callback);

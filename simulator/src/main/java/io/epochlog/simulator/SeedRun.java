@@ -112,11 +112,14 @@ public final class SeedRun {
     }
 
     private Map<String, String> drawTopicSettings() {
-        return switch (random.nextInt(4)) {
-            case 0 -> Map.of("retention.bytes", String.valueOf(random.nextInt(2_000, 20_000)));
-            case 1 -> Map.of("retention.ms", String.valueOf(random.nextInt(500, 3_000)));
-            default -> Map.of();
-        };
+        Map<String, String> settings = new TreeMap<>(
+                switch (random.nextInt(4)) {
+                    case 0 -> Map.of("retention.bytes", String.valueOf(random.nextInt(2_000, 20_000)));
+                    case 1 -> Map.of("retention.ms", String.valueOf(random.nextInt(500, 3_000)));
+                    default -> Map.<String, String>of();
+                });
+        settings.put("max.message.bytes", String.valueOf(ProducerActor.MAX_BATCH_BYTES));
+        return settings;
     }
 
     private List<FaultKind> drawFaultKinds() {

@@ -13,10 +13,12 @@ public final class BatchHeader {
     private static final int CHECKSUM_POSITION = 17;
     private static final int ATTRIBUTES_POSITION = 21;
     private static final int LAST_OFFSET_DELTA_POSITION = 23;
+    private static final int BASE_TIMESTAMP_POSITION = 27;
     private static final int MAX_TIMESTAMP_POSITION = 35;
     private static final int PRODUCER_ID_POSITION = 43;
     private static final int PRODUCER_EPOCH_POSITION = 51;
     private static final int FIRST_SEQUENCE_POSITION = 53;
+    private static final int COMPRESSION_MASK = 0x07;
 
     private BatchHeader() {}
 
@@ -43,6 +45,14 @@ public final class BatchHeader {
         return getBaseOffset(buffer, position) + getOffsetCount(buffer, position);
     }
 
+    static int getCompressionId(ByteBuffer buffer, int position) {
+        return buffer.getShort(position + ATTRIBUTES_POSITION) & COMPRESSION_MASK;
+    }
+
+    static long getBaseTimestampMs(ByteBuffer buffer, int position) {
+        return buffer.getLong(position + BASE_TIMESTAMP_POSITION);
+    }
+
     public static long getMaxTimestampMs(ByteBuffer buffer, int position) {
         return buffer.getLong(position + MAX_TIMESTAMP_POSITION);
     }
@@ -59,11 +69,23 @@ public final class BatchHeader {
         return buffer.getInt(position + FIRST_SEQUENCE_POSITION);
     }
 
+    /** Returns the CRC field of the batch at the buffer's position. */
+    public static int getChecksum(ByteBuffer batch) {
+        return batch.getInt(batch.position() + CHECKSUM_POSITION);
+    }
+
     /** Returns whether {@code batch}, which is exactly one batch, matches its CRC. */
     public static boolean hasValidChecksum(ByteBuffer batch) {
         CRC32C checksum = new CRC32C();
         checksum.update(batch.slice(ATTRIBUTES_POSITION, batch.limit() - ATTRIBUTES_POSITION));
         return (int) checksum.getValue() == batch.getInt(CHECKSUM_POSITION);
+    }
+
+    /** Returns whether two batches, each filling its buffer, differ at most in the fields that the leader assigns. */
+    public static boolean hasSameContent(ByteBuffer left, ByteBuffer right) {
+        return left.duplicate()
+                .position(CHECKSUM_POSITION)
+                .equals(right.duplicate().position(CHECKSUM_POSITION));
     }
 
     /** Sets the two fields that the leader assigns, which the batch CRC does not cover. */

@@ -91,6 +91,11 @@ final class CachedBatches {
         return runs;
     }
 
+    ProducerBatch getProducerBatch(int index) {
+        long packed = getField(index, PRODUCER_SEQUENCE);
+        return new ProducerBatch((short) (packed >>> 32), (int) packed, getRecordCount(index), getBaseOffset(index));
+    }
+
     /** Returns the boundary after the batch. */
     RetentionMark getEndMark(int index) {
         return new RetentionMark(getBaseOffset(index + 1), getCumulativeBytes(index + 1), getField(index, APPEND_TIME));

@@ -54,6 +54,12 @@ public interface PartitionLog {
     void loadProducer(long producerId, Runnable onLoaded);
 
     /**
+     * Compares a validated batch, which fills a heap buffer, with its producer's records in the whole log, committed or
+     * not. Until the callback runs, the caller neither changes the buffer nor appends a batch of that producer.
+     */
+    void matchBatch(ByteBuffer batch, Consumer<BatchMatch> callback);
+
+    /**
      * Copies whole, validated batches to the log end, and updates the producer state. Their base offsets continue the
      * log, and their partition leader epoch is the last of the history. The buffer's position does not change.
      *
@@ -106,8 +112,11 @@ public interface PartitionLog {
     /**
      * Finds the first record from the log start to the high watermark whose timestamp is at least {@code timestampMs},
      * or with {@link TimestampLookup#MAX_TIMESTAMP} the first with the largest timestamp.
+     *
+     * @param maxValidTimestampMs a search for a time up to this skips records with a higher timestamp, since one such
+     *     record would otherwise be the answer for every later time
      */
-    void findOffsetByTimestamp(long timestampMs, Consumer<TimestampLookup> callback);
+    void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback);
 
     /** Captures the state as of the log start (R11). The result is null if a concurrent change interfered. */
     void createSnapshot(Consumer<@Nullable LogSnapshot> callback);

@@ -5,9 +5,10 @@ import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One producer's epoch and its last five batches in that epoch, and the rules of deduplication (P4). */
+/** One producer's epoch and its last five batches in that epoch. */
 final class ProducerEntry {
     static final int MAX_BATCH_COUNT = 5;
     static final SequenceCheck NEXT = new SequenceCheck.Next();
@@ -16,12 +17,21 @@ final class ProducerEntry {
     private static final SequenceCheck STALE_EPOCH = new SequenceCheck.StaleEpoch();
     private static final int HALF_SEQUENCE_RANGE = 1 << 30;
 
+    /** Stored above the epoch's 16 bits, where 0.1.0 ignores it. */
+    private static final int DISCONTINUITY_FLAG = 1 << 16;
+
     private final long producerId;
     private final Deque<Batch> batches = new ArrayDeque<>(MAX_BATCH_COUNT + 1);
     private short epoch;
 
     /** Whether the sequence has reached its maximum in this epoch, so that a higher sequence can be an older one. */
     private boolean wrapped;
+
+    /** The first sequence that was added in this epoch. */
+    private int startSequence;
+
+    /** Whether a later batch of this epoch skipped or reused sequences. */
+    private boolean discontinuous;
 
     private record Batch(int firstSequence, int recordCount, long baseOffset) {
         int getLastSequence() {
@@ -70,6 +80,26 @@ final class ProducerEntry {
         return batches.isEmpty();
     }
 
+    /** Returns whether the epoch can have earlier batches than these. */
+    boolean isFull() {
+        return batches.size() == MAX_BATCH_COUNT;
+    }
+
+    /** Returns whether the epoch's batches hold every sequence from 0 once. Requires that all of them were added. */
+    boolean isContinuous() {
+        return startSequence == 0 && !discontinuous;
+    }
+
+    short getEpoch() {
+        return epoch;
+    }
+
+    List<ProducerBatch> listBatches() {
+        return batches.stream()
+                .map(batch -> new ProducerBatch(epoch, batch.firstSequence(), batch.recordCount(), batch.baseOffset()))
+                .toList();
+    }
+
     long getState() {
         return packState(epoch, batches.getLast().getLastSequence());
     }
@@ -108,6 +138,12 @@ final class ProducerEntry {
             wrapped = false;
             epoch = batchEpoch;
         }
+        if (batches.isEmpty()) {
+            startSequence = firstSequence;
+            discontinuous = false;
+        } else {
+            discontinuous |= !isNextSequence(firstSequence);
+        }
         wrapped |= (long) firstSequence + recordCount > Integer.MAX_VALUE;
         if (batches.size() == MAX_BATCH_COUNT) {
             batches.removeFirst();
@@ -117,14 +153,26 @@ final class ProducerEntry {
 
     /** Adds the effect of {@code later}, which was built from batches that follow this entry's, and returns this. */
     ProducerEntry addEntry(ProducerEntry later) {
+        if (later.isEmpty()) {
+            return this;
+        }
+        boolean sameEpoch = !isEmpty() && epoch == later.epoch;
+        int mergedStartSequence = sameEpoch ? startSequence : later.startSequence;
+        boolean mergedDiscontinuous =
+                later.discontinuous || (sameEpoch && (discontinuous || !isNextSequence(later.startSequence)));
         later.batches.forEach(
                 batch -> addBatch(later.epoch, batch.firstSequence(), batch.recordCount(), batch.baseOffset()));
         wrapped |= later.wrapped;
+        startSequence = mergedStartSequence;
+        discontinuous = mergedDiscontinuous;
         return this;
     }
 
     void writeTo(WireWriter writer) {
-        writer.writeLong(producerId).writeLong(epoch).writeBoolean(wrapped).writeLong(batches.size());
+        writer.writeLong(producerId)
+                .writeLong(isContinuous() ? epoch : epoch | DISCONTINUITY_FLAG)
+                .writeBoolean(wrapped)
+                .writeLong(batches.size());
         Batch previous = new Batch(0, 0, 0);
         for (Batch batch : batches) {
             writer.writeLong(batch.firstSequence() - previous.firstSequence())
@@ -136,7 +184,9 @@ final class ProducerEntry {
 
     static ProducerEntry readFrom(WireReader reader) {
         ProducerEntry entry = new ProducerEntry(reader.readLong());
-        entry.epoch = (short) reader.readInt();
+        int epochField = reader.readInt();
+        entry.epoch = (short) epochField;
+        entry.discontinuous = (epochField & DISCONTINUITY_FLAG) != 0;
         entry.wrapped = reader.readBoolean();
         int batchCount = reader.readIndex(MAX_BATCH_COUNT + 1);
         if (batchCount == 0) {
@@ -149,6 +199,10 @@ final class ProducerEntry {
             entry.batches.add(batch);
         }
         return entry;
+    }
+
+    private boolean isNextSequence(int sequence) {
+        return sequence == addToSequence(batches.getLast().getLastSequence(), 1);
     }
 
     private static boolean isAtOrBefore(int sequence, int reference) {

@@ -1,14 +1,17 @@
 package io.epochlog.storage;
 
-/** How a batch relates to its producer's earlier batches in a log (P4). */
+/**
+ * How a batch's sequences relate to its producer's earlier batches in a log. Clients can reuse sequences, so only {@link
+ * PartitionLog#matchBatch} shows that a batch is stored (P4).
+ */
 public sealed interface SequenceCheck {
     /** The next batch: it continues the sequence, or has sequence 0 in a new producer epoch. */
     record Next() implements SequenceCheck {}
 
-    /** A retry of one of the producer's last five batches. */
+    /** The sequences of one of the producer's last five batches. */
     record Duplicate(long baseOffset) implements SequenceCheck {}
 
-    /** A retry of an older batch, which is committed once the high watermark reaches {@code requiredOffset}. */
+    /** Other sequences that the producer had passed at {@code requiredOffset}. */
     record OldDuplicate(long requiredOffset) implements SequenceCheck {}
 
     /** An earlier batch is missing. */

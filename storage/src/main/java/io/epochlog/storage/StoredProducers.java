@@ -38,6 +38,21 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
         });
     }
 
+    /** Returns the producer's entry as of the start of the first segment. */
+    ProducerEntry findStartEntry(long producerId) throws DamagedDataException {
+        return searchSnapshot(log.startProducers(), producerId);
+    }
+
+    /** Returns the producer's batches in a bounded range that ends at {@code endOffset}, a stored batch's end. */
+    IndexedRange listBatchesBefore(long producerId, long endOffset) throws DamagedDataException {
+        Segment segment = log.listSegmentsFrom(endOffset - 1).getFirst();
+        IndexedRange.Builder range = new IndexedRange.Builder(producerId, segment.baseOffset(), endOffset);
+        for (SegmentIndex.Entry chunk : reader.readIndex(partitionId, segment, IndexCursor.START)) {
+            chunk.visitProducerBatches(range);
+        }
+        return range.buildRange();
+    }
+
     /** Returns the encoded state as of {@code offset}, a batch boundary; {@code overlay} covers any batches past the stored end. */
     ByteBuffer encodeState(long offset, Collection<ProducerEntry> overlay) throws DamagedDataException {
         return runQuery(offset, snapshot -> {

@@ -4,27 +4,37 @@ import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 
 /**
- * One search by timestamp among a log's committed records. The constructor runs on the state thread and copies the at
- * most two cached batches that can hold the answer; {@link #findRecord} runs on a reader thread.
+ * One search by timestamp among a log's committed records. The constructor runs on the state thread and copies the
+ * cached batches that can hold the answer; {@link #findRecord} runs on a reader thread.
  */
 final class TimestampSearch {
+    /**
+     * Bound the work for records with invalid timestamps, which no index excludes. At a bound, the answer is the last such
+     * record: no valid one before it has the requested time.
+     */
+    private static final long MAX_SKIPPED_BYTES = 256 << 20;
+
+    private static final long MAX_COPIED_BYTES = 4 << 20;
+
     private final PartitionId partitionId;
     private final StoredLog storedLog;
     private final long startOffset;
     private final long endOffset;
     private final long timestampMs;
+    private final long maxValidTimestampMs;
     private final List<ByteBuffer> cachedCandidates = new ArrayList<>();
     private long maxTimestampMs = Long.MIN_VALUE;
+    private boolean candidatesOmitted;
+    private long skippedBytes;
+    private TimestampLookup lastSkipped = new TimestampLookup.NotFound();
 
-    TimestampSearch(LogState log, CacheView view, long timestampMs) {
+    TimestampSearch(LogState log, CacheView view, long timestampMs, long maxValidTimestampMs) {
+        this.maxValidTimestampMs =
+                timestampMs >= 0 && timestampMs <= maxValidTimestampMs ? maxValidTimestampMs : Long.MAX_VALUE;
         this.timestampMs = timestampMs;
         partitionId = log.getPartitionId();
         storedLog = log.getStoredLog();
@@ -34,23 +44,42 @@ final class TimestampSearch {
         int endIndex = batches.findIndex(endOffset);
         int index = batches.findIndex(Math.max(startOffset, storedLog.getEndOffset()));
         if (index < endIndex && batches.getBaseOffset(index) < startOffset) {
-            cachedCandidates.add(view.copyBytes(batches.getAddress(index), batches.getSizeBytes(index)));
-            index++;
+            addCandidate(batches, view, index++);
         }
-        int bestIndex = -1;
-        for (; index < endIndex; index++) {
-            if (timestampMs == TimestampLookup.MAX_TIMESTAMP
-                    ? bestIndex < 0 || batches.getMaxTimestampMs(index) > batches.getMaxTimestampMs(bestIndex)
-                    : bestIndex < 0 && batches.getMaxTimestampMs(index) >= timestampMs) {
-                bestIndex = index;
-            }
-        }
-        if (bestIndex >= 0) {
-            cachedCandidates.add(view.copyBytes(batches.getAddress(bestIndex), batches.getSizeBytes(bestIndex)));
+        if (timestampMs == TimestampLookup.MAX_TIMESTAMP) {
+            IntStream.range(index, endIndex)
+                    .reduce((best, next) ->
+                            batches.getMaxTimestampMs(next) > batches.getMaxTimestampMs(best) ? next : best)
+                    .ifPresent(best -> addCandidate(batches, view, best));
+        } else {
+            addFirstCandidates(batches, view, index, endIndex);
         }
     }
 
-    TimestampLookup findRecord(SegmentReader reader) throws DamagedDataException {
+    /** Copies the batches that reach the requested time, up to the first whose timestamps are all valid. */
+    private void addFirstCandidates(CachedBatches batches, CacheView view, int firstIndex, int endIndex) {
+        long copiedBytes = 0;
+        for (int index = firstIndex; index < endIndex; index++) {
+            if (batches.getMaxTimestampMs(index) < timestampMs) {
+                continue;
+            }
+            if (copiedBytes >= MAX_COPIED_BYTES) {
+                candidatesOmitted = true;
+                return;
+            }
+            addCandidate(batches, view, index);
+            copiedBytes += batches.getSizeBytes(index);
+            if (batches.getMaxTimestampMs(index) <= maxValidTimestampMs) {
+                return;
+            }
+        }
+    }
+
+    private void addCandidate(CachedBatches batches, CacheView view, int index) {
+        cachedCandidates.add(view.copyBytes(batches.getAddress(index), batches.getSizeBytes(index)));
+    }
+
+    TimestampLookup findRecord(SegmentReader reader) throws DamagedDataException, RecordFormatException {
         long minTimestampMs = timestampMs == TimestampLookup.MAX_TIMESTAMP ? findMaxTimestamp(reader) : timestampMs;
         for (Segment segment : storedLog.listSegmentsFrom(startOffset)) {
             if (segment.maxTimestampMs() < minTimestampMs) {
@@ -58,23 +87,25 @@ final class TimestampSearch {
             }
             for (SegmentIndex.Entry chunk : listChunks(reader, segment)) {
                 if (chunk.maxTimestampMs() >= minTimestampMs
-                        && findFirstRecord(readChunk(reader, chunk), minTimestampMs, _ -> true)
+                        && findFirstRecord(readChunk(reader, chunk), minTimestampMs)
                                 instanceof TimestampLookup.Found found) {
                     return found;
                 }
             }
         }
         for (ByteBuffer batch : cachedCandidates) {
-            if (findFirstRecord(batch, minTimestampMs, _ -> true) instanceof TimestampLookup.Found found) {
+            if (findFirstRecord(batch, minTimestampMs) instanceof TimestampLookup.Found found) {
                 return found;
             }
         }
-        return new TimestampLookup.NotFound();
+        return candidatesOmitted ? lastSkipped : new TimestampLookup.NotFound();
     }
 
     /** Searches backwards, so that with ascending timestamps the first chunk rules out all others. */
-    private long findMaxTimestamp(SegmentReader reader) throws DamagedDataException {
-        cachedCandidates.forEach(this::raiseMaxTimestamp);
+    private long findMaxTimestamp(SegmentReader reader) throws DamagedDataException, RecordFormatException {
+        for (ByteBuffer batch : cachedCandidates) {
+            raiseMaxTimestamp(batch);
+        }
         for (Segment segment : storedLog.listSegmentsFrom(startOffset).reversed()) {
             if (segment.maxTimestampMs() <= maxTimestampMs) {
                 continue;
@@ -88,9 +119,9 @@ final class TimestampSearch {
         return maxTimestampMs;
     }
 
-    private void raiseMaxTimestamp(ByteBuffer batches) {
-        findFirstRecord(batches, maxTimestampMs, record -> {
-            maxTimestampMs = Math.max(maxTimestampMs, record.timestamp());
+    private void raiseMaxTimestamp(ByteBuffer batches) throws RecordFormatException {
+        scanRecords(batches, maxTimestampMs, (record, _) -> {
+            maxTimestampMs = Math.max(maxTimestampMs, record.timestampMs());
             return false;
         });
     }
@@ -107,21 +138,38 @@ final class TimestampSearch {
                 partitionId, storedLog, chunk.baseOffset(), Math.min(endOffset, chunk.endOffset()), Integer.MAX_VALUE);
     }
 
-    private TimestampLookup findFirstRecord(ByteBuffer batches, long minTimestampMs, Predicate<Record> condition) {
-        for (RecordBatch batch :
-                MemoryRecords.readableRecords(batches.duplicate()).batches()) {
-            if (batch.maxTimestamp() < minTimestampMs) {
+    private TimestampLookup findFirstRecord(ByteBuffer batches, long minTimestampMs) throws RecordFormatException {
+        TimestampLookup result = scanRecords(batches, minTimestampMs, (record, cursor) -> {
+            lastSkipped = record;
+            skippedBytes += cursor.getContentBytes();
+            return record.timestampMs() <= maxValidTimestampMs || skippedBytes > MAX_SKIPPED_BYTES;
+        });
+        skippedBytes += batches.remaining();
+        return result;
+    }
+
+    private TimestampLookup scanRecords(
+            ByteBuffer batches, long minTimestampMs, BiPredicate<TimestampLookup.Found, RecordCursor> condition)
+            throws RecordFormatException {
+        for (int position = batches.position(); position < batches.limit(); ) {
+            ByteBuffer batch = batches.slice(position, BatchHeader.getBatchSize(batches, position));
+            position += batch.limit();
+            if (BatchHeader.getMaxTimestampMs(batch, 0) < minTimestampMs) {
                 continue;
             }
-            try (CloseableIterator<Record> records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
-                while (records.hasNext()) {
-                    Record record = records.next();
+            try (RecordCursor cursor = new RecordCursor(batch)) {
+                while (cursor.hasRemaining()) {
+                    cursor.beginRecord();
+                    TimestampLookup.Found record = new TimestampLookup.Found(
+                            BatchHeader.getBaseOffset(batch, 0) + cursor.getOffsetDelta(),
+                            cursor.getTimestampMs(),
+                            BatchHeader.getLeaderEpoch(batch, 0));
                     if (record.offset() >= startOffset
-                            && record.timestamp() >= minTimestampMs
-                            && condition.test(record)) {
-                        return new TimestampLookup.Found(
-                                record.offset(), record.timestamp(), batch.partitionLeaderEpoch());
+                            && record.timestampMs() >= minTimestampMs
+                            && condition.test(record, cursor)) {
+                        return record;
                     }
+                    cursor.skipContent();
                 }
             }
         }

@@ -6,7 +6,6 @@ import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +98,15 @@ final class WalPartitionLog implements PartitionLog {
     @Override
     public void loadProducer(long producerId, Runnable onLoaded) {
         producers.loadProducer(producerId, onLoaded);
+    }
+
+    @Override
+    public void matchBatch(ByteBuffer batch, Consumer<BatchMatch> callback) {
+        if (log.isDeleted()) {
+            context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
+        } else {
+            new ProducerBatchSearch(log, journal.getCache(), this::readFiles, batch, callback).continueSearch();
+        }
     }
 
     @Override
@@ -250,18 +258,19 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void findOffsetByTimestamp(long timestampMs, Consumer<TimestampLookup> callback) {
+    public void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback) {
         TimestampLookup interrupted = new TimestampLookup.Interrupted();
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(interrupted));
             return;
         }
-        TimestampSearch search = new TimestampSearch(log, journal.getCache().getView(), timestampMs);
+        TimestampSearch search =
+                new TimestampSearch(log, journal.getCache().getView(), timestampMs, maxValidTimestampMs);
         readFiles(
                 reader -> {
                     try {
                         return search.findRecord(reader);
-                    } catch (KafkaException e) {
+                    } catch (RecordFormatException e) {
                         LOG.warn("Cannot decode a batch of partition={}: {}", partitionId, e.toString());
                         return interrupted;
                     }

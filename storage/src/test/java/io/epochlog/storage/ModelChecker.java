@@ -248,8 +248,8 @@ final class ModelChecker {
         long timestampMs = random.nextInt(3) == 0
                 ? TimestampLookup.MAX_TIMESTAMP
                 : random.nextLong(getModel(index).getEndOffset() + 50);
-        TimestampLookup result =
-                fixture.awaitResult(callback -> getLog(index).findOffsetByTimestamp(timestampMs, callback));
+        TimestampLookup result = fixture.awaitResult(
+                callback -> getLog(index).findOffsetByTimestamp(timestampMs, Long.MAX_VALUE, callback));
         if (!(result instanceof TimestampLookup.Interrupted && hasDamage())) {
             assertThat(result)
                     .isEqualTo(getModel(index)

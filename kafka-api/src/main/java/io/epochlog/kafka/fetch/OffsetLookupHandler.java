@@ -223,7 +223,7 @@ public final class OffsetLookupHandler {
                 }
             };
             if (leader.isServing()) {
-                leader.getLog().findOffsetByTimestamp(timestamp, completion);
+                leader.getLog().findOffsetByTimestamp(timestamp, leader.getMaxValidTimestampMs(), completion);
             } else {
                 completion.accept(new TimestampLookup.Interrupted());
             }

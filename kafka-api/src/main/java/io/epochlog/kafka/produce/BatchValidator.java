@@ -1,12 +1,10 @@
 package io.epochlog.kafka.produce;
 
 import io.epochlog.storage.BatchHeader;
-import java.io.IOException;
-import java.io.InputStream;
+import io.epochlog.storage.RecordCursor;
+import io.epochlog.storage.RecordFormatException;
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -19,14 +17,13 @@ import org.apache.kafka.common.utils.internals.Crc32C;
 final class BatchValidator {
     private static final int MAGIC_POSITION = 16;
     private static final int ATTRIBUTES_POSITION = 21;
-    private static final int BASE_TIMESTAMP_POSITION = 27;
     private static final int MAX_TIMESTAMP_POSITION = 35;
     private static final int COMPRESSION_MASK = 0x07;
     private static final int TRANSACTIONAL_FLAG = 0x10;
 
     private final int maxDecompressedBytes;
     private final BufferSupplier bufferSupplier = BufferSupplier.create();
-    private final byte[] scanBuffer = new byte[16 * 1024];
+    private final byte[] scanBuffer = new byte[RecordCursor.BUFFER_BYTES];
     private long requestDecompressedBytes;
 
     BatchValidator(int maxDecompressedBytes) {
@@ -46,7 +43,7 @@ final class BatchValidator {
         checkFraming(batch);
         int recordCount = batch.getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
         checkHeader(batch, recordCount);
-        long maxTimestampMs = scanRecords(batch, recordCount);
+        long maxTimestampMs = validateRecords(batch, recordCount);
         if (maxTimestampMs != BatchHeader.getMaxTimestampMs(batch, 0)) {
             batch.putLong(MAX_TIMESTAMP_POSITION, maxTimestampMs);
             batch.putInt(DefaultRecordBatch.CRC_OFFSET, computeCrc(batch));
@@ -96,47 +93,45 @@ final class BatchValidator {
         }
     }
 
-    private long scanRecords(ByteBuffer batch, int recordCount) throws InvalidBatchException {
-        int compressionId = batch.getShort(ATTRIBUTES_POSITION) & COMPRESSION_MASK;
-        if (compressionId > CompressionType.ZSTD.id) {
-            throw new InvalidBatchException(
-                    Errors.UNSUPPORTED_COMPRESSION_TYPE, "compression type=" + compressionId + " is unknown");
-        }
-        CompressionType type = CompressionType.forId(compressionId);
-        long baseTimestampMs = batch.getLong(BASE_TIMESTAMP_POSITION);
-        try {
-            if (type == CompressionType.NONE) {
-                int start = batch.arrayOffset();
-                return new RecordScanner(batch.array(), start + BatchHeader.SIZE_BYTES, start + batch.limit())
-                        .scanRecords(recordCount, baseTimestampMs);
-            }
-            return scanCompressedRecords(
-                    batch.duplicate().position(BatchHeader.SIZE_BYTES), type, recordCount, baseTimestampMs);
-        } catch (IOException | RuntimeException e) {
-            throw new InvalidBatchException("the " + type.name + " records cannot be decompressed: " + e);
-        }
-    }
-
-    private long scanCompressedRecords(ByteBuffer data, CompressionType type, int recordCount, long baseTimestampMs)
-            throws InvalidBatchException, IOException {
-        if (requestDecompressedBytes > maxDecompressedBytes) {
+    private long validateRecords(ByteBuffer batch, int recordCount) throws InvalidBatchException {
+        if (requestDecompressedBytes > maxDecompressedBytes && RecordCursor.isCompressed(batch)) {
             // The batch itself may be valid, so the error is one that clients retry unchanged.
             throw new InvalidBatchException(
                     Errors.REQUEST_TIMED_OUT,
                     "earlier batches of the request decompressed to more than maxBytes=" + maxDecompressedBytes);
         }
-        if (type == CompressionType.SNAPPY) {
-            SnappyFraming.checkDeclaredSizes(data.duplicate(), maxDecompressedBytes);
-        }
-        try (InputStream source =
-                Compression.of(type).build().wrapForInput(data, RecordBatch.MAGIC_VALUE_V2, bufferSupplier)) {
-            RecordScanner scanner = new RecordScanner(source, scanBuffer, maxDecompressedBytes);
+        try (RecordCursor cursor = new RecordCursor(batch, scanBuffer, bufferSupplier, maxDecompressedBytes)) {
             try {
-                return scanner.scanRecords(recordCount, baseTimestampMs);
+                return scanRecords(cursor, recordCount);
             } finally {
-                requestDecompressedBytes += scanner.getSourceBytes();
+                requestDecompressedBytes += cursor.getDecompressedBytes();
             }
+        } catch (RecordFormatException e) {
+            Errors error = switch (e.getReason()) {
+                case MALFORMED -> Errors.INVALID_RECORD;
+                case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
+                case UNSUPPORTED_CODEC -> Errors.UNSUPPORTED_COMPRESSION_TYPE;
+            };
+            throw new InvalidBatchException(error, String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Requires exactly {@code recordCount} records with consecutive offset deltas. Returns their largest timestamp. */
+    private static long scanRecords(RecordCursor cursor, int recordCount) throws RecordFormatException {
+        long maxTimestampMs = Long.MIN_VALUE;
+        for (int index = 0; index < recordCount; index++) {
+            cursor.beginRecord();
+            if (cursor.getOffsetDelta() != index) {
+                throw new RecordFormatException(
+                        "the record at index=" + index + " has offsetDelta=" + cursor.getOffsetDelta());
+            }
+            cursor.validateContent();
+            maxTimestampMs = Math.max(maxTimestampMs, cursor.getTimestampMs());
+        }
+        if (cursor.hasRemaining()) {
+            throw new RecordFormatException("the batch has more data than its recordCount=" + recordCount);
+        }
+        return maxTimestampMs;
     }
 
     private static int computeCrc(ByteBuffer batch) {

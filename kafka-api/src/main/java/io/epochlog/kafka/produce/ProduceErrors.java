@@ -23,7 +23,7 @@ public final class ProduceErrors {
 
     private ProduceErrors() {}
 
-    /** Returns null for a batch that is committed at a known offset. */
+    /** Returns null for a committed batch. */
     static @Nullable ApiError convertStatus(AppendResult.Status status) {
         return switch (status) {
             case COMMITTED -> null;
@@ -41,25 +41,40 @@ public final class ProduceErrors {
             case STALE_PRODUCER_EPOCH ->
                 new ApiError(Errors.INVALID_PRODUCER_EPOCH, "the partition holds a later epoch of this producer");
             case TOO_LARGE -> new ApiError(Errors.MESSAGE_TOO_LARGE, "the batch exceeds max.message.bytes");
+            case UNSPLITTABLE -> new ApiError(Errors.RECORD_LIST_TOO_LARGE, "the batch exceeds max.message.bytes");
+            case TIMESTAMP_AHEAD -> new ApiError(Errors.INVALID_TIMESTAMP, "a record's timestamp is too far ahead");
+            // OUT_OF_ORDER_SEQUENCE_NUMBER would stop a librdkafka producer for good.
+            case CONFLICT ->
+                new ApiError(
+                        Errors.INVALID_RECORD,
+                        "the batch was not appended, because it may repeat or precede stored records of this producer");
             case DISK_FULL -> new ApiError(Errors.KAFKA_STORAGE_ERROR, "the leader's disk is nearly full");
         };
     }
 
-    /** Adds the sizes to the error of {@link AppendResult.Status#TOO_LARGE}. */
-    static ApiError describeOversizedBatch(Topic topic, ByteBuffer batch) {
-        return new ApiError(
-                Errors.MESSAGE_TOO_LARGE,
+    /** Returns the limit and the batch's value if {@code status} reports an exceeded limit, and otherwise null. */
+    static @Nullable String describeLimitViolation(AppendResult.Status status, Topic topic, ByteBuffer batch) {
+        return switch (status) {
+            case TOO_LARGE, UNSPLITTABLE ->
                 "a batch of size=" + batch.remaining() + " exceeds max.message.bytes="
-                        + topic.config().getMaxMessageBytes());
+                        + topic.config().getMaxMessageBytes();
+            case TIMESTAMP_AHEAD ->
+                "timestampMs=" + BatchHeader.getMaxTimestampMs(batch, 0)
+                        + " is ahead of the brokers' time by more than message.timestamp.after.max.ms="
+                        + topic.config().getMaxTimestampAheadMs();
+            default -> null;
+        };
     }
 
     /** Returns why the topic's settings refuse a well-formed batch, or null. */
-    static @Nullable ApiError findPolicyError(Topic topic, ByteBuffer batch) {
+    static @Nullable ApiError findPolicyError(Topic topic, ByteBuffer batch, boolean responseExpected) {
         if (topic.isInternal()) {
             return new ApiError(
                     Errors.INVALID_TOPIC_EXCEPTION, "clients cannot write to the internal topic=" + topic.name());
         }
-        if (BatchHeader.getProducerId(batch, 0) == BatchHeader.NO_PRODUCER_ID
+        // With acks=0 a producer never retries, and would not learn of the refusal.
+        if (responseExpected
+                && BatchHeader.getProducerId(batch, 0) == BatchHeader.NO_PRODUCER_ID
                 && topic.config().isIdempotenceRequired()) {
             return new ApiError(
                     Errors.POLICY_VIOLATION,

@@ -13,10 +13,12 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendResult;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
@@ -81,10 +83,14 @@ final class ProduceOperation {
                     image, batch.topicResponse().name(), batch.topicResponse().topicId());
             ApiError refusal = batch.validationError() != null || topic == null
                     ? batch.validationError()
-                    : ProduceErrors.findPolicyError(topic, batch.bytes());
+                    : ProduceErrors.findPolicyError(topic, batch.bytes(), responseExpected);
             if (refusal != null) {
                 logRefusal(exchange, batch, refusal);
                 setError(batch, refusal);
+                if (refusal.error().exception() instanceof RetriableException) {
+                    // The leader has not seen this batch, and must not skip it when its successors are repeated.
+                    exchange.getSession().renewConnectionId();
+                }
             } else if (topic == null) {
                 boolean deleted = image.isTopicDeleted(
                         KafkaIds.toUuid(batch.topicResponse().topicId()));
@@ -107,14 +113,18 @@ final class ProduceOperation {
             return;
         }
         barrier.addPart();
-        leader.append(batch.bytes(), appendResult -> {
+        leader.appendFromClient(batch.bytes(), exchange.getSession().getConnectionId(), appendResult -> {
+            if (appendResult.sequenceReused()) {
+                logSequenceReuse(exchange, topic, batch);
+            }
+            String limitViolation = ProduceErrors.describeLimitViolation(appendResult.status(), topic, batch.bytes());
             ApiError error = ProduceErrors.convertStatus(appendResult.status());
             if (error == null) {
                 batch.result()
                         .setBaseOffset(appendResult.baseOffset())
                         .setLogStartOffset(leader.getLog().getLogStartOffset());
-            } else if (appendResult.status() == AppendResult.Status.TOO_LARGE) {
-                ApiError refusal = ProduceErrors.describeOversizedBatch(topic, batch.bytes());
+            } else if (limitViolation != null) {
+                ApiError refusal = new ApiError(error.error(), limitViolation);
                 logRefusal(exchange, batch, refusal);
                 setError(batch, refusal);
             } else {
@@ -141,6 +151,18 @@ final class ProduceOperation {
                                 : RefusalLog.Kind.INVALID_BATCH,
                         () -> "refused a batch for partition=" + batch.result().index() + " from "
                                 + exchange.describeClient() + ": " + refusal.message());
+    }
+
+    private void logSequenceReuse(Exchange exchange, Topic topic, Batch batch) {
+        context.refusals()
+                .recordRefusal(
+                        RefusalLog.Kind.SEQUENCE_REUSE,
+                        () -> "upgrade this producer's library (sarama to 1.62.0 or later): it reused sequence="
+                                + BatchHeader.getFirstSequence(batch.bytes(), 0)
+                                + " for other records, and equal ones would be lost"
+                                + " as a retry; producerId=" + BatchHeader.getProducerId(batch.bytes(), 0) + " topic="
+                                + topic.name()
+                                + " partition=" + batch.result().index() + " " + exchange.describeClient());
     }
 
     private void addLeaderHint(Exchange exchange, Topic topic, PartitionProduceResponse result) {

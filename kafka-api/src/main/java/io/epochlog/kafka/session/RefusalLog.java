@@ -21,6 +21,8 @@ public final class RefusalLog {
         BAD_REQUEST("kafka_bad_requests_total", "Malformed or unsupported requests that closed a connection"),
         INVALID_BATCH("kafka_invalid_batches_total", "Produced batches that failed validation"),
         MISSING_IDEMPOTENCE("kafka_non_idempotent_batches_total", "Batches refused for lacking a producer ID"),
+        SEQUENCE_REUSE(
+                "kafka_reused_sequences_total", "Batches whose producer had used their sequences for other records"),
         AUTHENTICATION(
                 "kafka_authentication_failures_total", "Connections closed for failed or missing authentication"),
         AUTHORIZATION("kafka_authorization_failures_total", "Requests that were denied in whole or in part"),

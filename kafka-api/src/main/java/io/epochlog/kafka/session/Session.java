@@ -30,6 +30,7 @@ public final class Session implements ClientSession {
 
     private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>();
     private final AcknowledgementDelay acknowledgementDelay;
+    private long connectionId;
     private long unansweredBytes;
     private boolean registered;
     private boolean producer;
@@ -115,6 +116,18 @@ public final class Session implements ClientSession {
 
     public boolean isClosed() {
         return closed;
+    }
+
+    /** Returns a number that no other connection of this broker has. */
+    public long getConnectionId() {
+        if (connectionId == 0) {
+            renewConnectionId();
+        }
+        return connectionId;
+    }
+
+    public void renewConnectionId() {
+        connectionId = registry.allocateConnectionId();
     }
 
     /** Subjects the connection to the broker-wide limit on Produce bytes. */

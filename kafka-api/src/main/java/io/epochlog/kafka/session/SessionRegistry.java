@@ -31,6 +31,7 @@ public final class SessionRegistry {
     private final AtomicLong produceBytes = new AtomicLong();
 
     private final ResponsePacer acknowledgementPacer;
+    private long lastConnectionId;
     private long unansweredBytes;
     private boolean producersPaused;
     private boolean isolated;
@@ -63,6 +64,10 @@ public final class SessionRegistry {
 
     ResponsePacer getAcknowledgementPacer() {
         return acknowledgementPacer;
+    }
+
+    long allocateConnectionId() {
+        return ++lastConnectionId;
     }
 
     void addSession(Session session) {

@@ -56,7 +56,15 @@ class ProduceTest {
     @ParameterizedTest
     @EnumSource(
             value = AppendResult.Status.class,
-            names = {"COMMITTED", "OLD_DUPLICATE", "STALE_PRODUCER_EPOCH", "TOO_LARGE"},
+            names = {
+                "COMMITTED",
+                "OLD_DUPLICATE",
+                "STALE_PRODUCER_EPOCH",
+                "TOO_LARGE",
+                "UNSPLITTABLE",
+                "TIMESTAMP_AHEAD",
+                "CONFLICT"
+            },
             mode = EnumSource.Mode.EXCLUDE)
     void mapsTransientStatusToUnchangedRetry(AppendResult.Status status) {
         assertThat(ProduceErrors.convertStatus(status).error()).isIn(RETRIED_UNCHANGED);
@@ -86,7 +94,8 @@ class ProduceTest {
         assertThat(client.produceBatch(topic, 0, Requests.createBatch(10, 1, 10))
                         .baseOffset())
                 .isEqualTo(10);
-        assertError(client.produceBatch(topic, 0, Requests.createBatch(0, 1, 10)), Errors.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(client.produceBatch(topic, 0, Requests.createBatch(0, 1, 10)).baseOffset())
+                .isZero();
         assertThat(cluster.findLog(topic, 0, 1).getLogEndOffset()).isEqualTo(11);
     }
 
@@ -178,6 +187,15 @@ class ProduceTest {
                 Requests.createProduce(topic, 9, Requests.createBatch(0, 1, 10)).setAcks((short) 0));
         cluster.simulation.runUntil(() -> client.closed, 100);
         assertThat(client.getResponseCount()).isZero();
+    }
+
+    @Test
+    void acceptsAcksZeroWithoutIdempotence() {
+        client.sendRequest(Requests.createProduce(
+                        topic, 0, MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])))
+                .setAcks((short) 0));
+        cluster.simulation.runUntil(() -> cluster.findLog(topic, 0, 1).getHighWatermark() == 1, 1_000);
+        assertThat(client.closed).isFalse();
     }
 
     @Test

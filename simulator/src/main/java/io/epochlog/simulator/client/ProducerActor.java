@@ -5,6 +5,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.CommittedLog;
+import io.epochlog.testkit.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +22,16 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
-/** An idempotent producer of one partition. It pipelines five batches and retries each unchanged, as stock clients do. */
+/**
+ * An idempotent producer of one partition, with a random {@link ProducerBehavior}. During faults it also sends oversized
+ * records. Every final error that it gets must follow from what it did.
+ */
 public final class ProducerActor extends ClientActor {
-    private static final int MAX_IN_FLIGHT_COUNT = 5;
+    /** The topic's {@code max.message.bytes}. */
+    public static final int MAX_BATCH_BYTES = 32 << 10;
+
+    private static final int MAX_RECORD_COUNT = 3;
+    private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 30;
     private static final long DELIVERY_TIMEOUT_MS = 4_000;
 
     /** A real client expires a batch for certain, so the random expiry has this bound. */
@@ -42,11 +50,17 @@ public final class ProducerActor extends ClientActor {
     private final Set<Long> allocatedProducerIds;
     private final int meanIntervalMs;
     private final List<PendingBatch> pendingBatches = new ArrayList<>();
+    private final ProducerBehavior behavior;
     private long nextRecordId;
     private long producerId = -1;
     private short producerEpoch;
     private int nextSequence;
     private long lastProgressMs;
+    private int lastAcknowledgedSequence;
+    private int lastAcknowledgedCount;
+    private boolean sequenceReused;
+    private boolean reusePending;
+    private int consecutiveFailureCount;
 
     /** Starts a producer; {@code allocatedProducerIds} is shared by all producers of a run. */
     public ProducerActor(
@@ -62,6 +76,7 @@ public final class ProducerActor extends ClientActor {
         this.allocatedProducerIds = allocatedProducerIds;
         nextRecordId = (long) producerIndex << 32;
         meanIntervalMs = simulation.getRandom().nextInt(60, 500);
+        behavior = ProducerBehavior.drawBehavior(simulation.getRandom());
         requestProducerId();
         scheduleBurst();
     }
@@ -79,7 +94,7 @@ public final class ProducerActor extends ClientActor {
     @Override
     public String toString() {
         return "producerId=" + producerId + " of partition=" + partitionId + " with pendingCount="
-                + pendingBatches.size();
+                + pendingBatches.size() + " and " + behavior;
     }
 
     private void requestProducerId() {
@@ -91,8 +106,7 @@ public final class ProducerActor extends ClientActor {
                 throw committed.createViolation("P4", "producerId=" + response.producerId() + " was allocated twice");
             } else {
                 producerId = response.producerId();
-                producerEpoch = 0;
-                nextSequence = 0;
+                startEpoch(0);
             }
         });
     }
@@ -119,8 +133,7 @@ public final class ProducerActor extends ClientActor {
                 && (faultsActive || committed.getForcedEpoch() >= 0)
                 && (simulation.getRandom().nextInt(8) == 0 || ageMs > MAX_DELIVERY_TIMEOUT_MS)) {
             pendingBatches.clear();
-            producerEpoch++;
-            nextSequence = 0;
+            startEpoch(producerEpoch + 1);
             if (simulation.getRandom().nextBoolean()) {
                 // A new application instance: its records have no order with those of the old one.
                 producerId = -1;
@@ -130,18 +143,42 @@ public final class ProducerActor extends ClientActor {
         }
     }
 
+    private void startEpoch(int epoch) {
+        producerEpoch = (short) epoch;
+        nextSequence = 0;
+        lastAcknowledgedSequence = 0;
+    }
+
     private PendingBatch createBatch(RandomGenerator random) {
-        SimpleRecord[] records = new SimpleRecord[random.nextInt(1, 4)];
+        // A reused range differs from the original, or it would pass for a retry once retention has deleted that.
+        int recordCount = reusePending ? lastAcknowledgedCount + 1 : random.nextInt(1, MAX_RECORD_COUNT + 1);
+        SimpleRecord[] records = new SimpleRecord[recordCount];
         long firstRecordId = nextRecordId;
         for (int index = 0; index < records.length; index++) {
-            byte[] value = new byte[drawValueBytes(random)];
+            boolean oversized = faultsActive && random.nextInt(30) == 0;
+            byte[] value = new byte[oversized ? MAX_BATCH_BYTES : drawValueBytes(random)];
             ByteBuffer.wrap(value).putLong(nextRecordId++);
-            records[index] = new SimpleRecord(simulation.getNowMs(), value);
+            records[index] = new SimpleRecord(SimulatedNode.WALL_CLOCK_ORIGIN_MS + simulation.getNowMs(), value);
         }
-        MemoryRecords batch =
-                MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, producerEpoch, nextSequence, records);
-        nextSequence += records.length;
-        return new PendingBatch(batch, firstRecordId, records.length);
+        PendingBatch batch = new PendingBatch(records, firstRecordId, simulation.getNowMs());
+        reusePending = false;
+        return batch;
+    }
+
+    private void handleFinalError(PendingBatch failed) {
+        if (++consecutiveFailureCount > MAX_CONSECUTIVE_FAILURE_COUNT) {
+            throw committed.createViolation("progress", "every batch fails for " + this);
+        }
+        pendingBatches.remove(failed);
+        if (behavior.numbering() == ProducerBehavior.Numbering.RENUMBER) {
+            startEpoch(producerEpoch + 1);
+            pendingBatches.replaceAll(PendingBatch::renumberBatch);
+        } else if (behavior.numbering() == ProducerBehavior.Numbering.REUSE && consecutiveFailureCount == 1) {
+            pendingBatches.clear();
+            nextSequence = lastAcknowledgedSequence;
+            reusePending = true;
+            sequenceReused = true;
+        }
     }
 
     /** One value in a hundred covers a whole disk block, which retention can free inside an extent. */
@@ -152,9 +189,18 @@ public final class ProducerActor extends ClientActor {
 
     private void sendBatches() {
         SimulatedClient.KnownLeader leader = pendingBatches.isEmpty() ? null : client.findLeader(partitionId.index());
-        for (int index = 0; leader != null && index < Math.min(MAX_IN_FLIGHT_COUNT, pendingBatches.size()); index++) {
+        for (int index = 0;
+                leader != null && index < Math.min(behavior.getMaxInFlightCount(), pendingBatches.size());
+                index++) {
             PendingBatch batch = pendingBatches.get(index);
             if (!batch.inFlight) {
+                if (batch.sent && index > 0) {
+                    if (behavior.orderedRetries()) {
+                        return;
+                    }
+                    pendingBatches.subList(0, index).forEach(earlier -> earlier.overtaken = true);
+                }
+                batch.sent = true;
                 batch.inFlight = true;
                 ProduceRequestData request =
                         new ProduceRequestData().setAcks((short) -1).setTimeoutMs(2_000);
@@ -175,16 +221,47 @@ public final class ProducerActor extends ClientActor {
     }
 
     private final class PendingBatch {
+        final SimpleRecord[] content;
         final MemoryRecords records;
         final long firstRecordId;
         final int recordCount;
-        final long createdMs = simulation.getNowMs();
+        final int firstSequence = nextSequence;
+        final long createdMs;
         boolean inFlight;
+        boolean sent;
 
-        PendingBatch(MemoryRecords records, long firstRecordId, int recordCount) {
-            this.records = records;
+        /** Whether a later batch was retried while this one was unacknowledged, so that a leader may skip this one. */
+        boolean overtaken;
+
+        /** Whether it had another epoch before. */
+        boolean renumbered;
+
+        /** Takes the producer's next sequences. */
+        PendingBatch(SimpleRecord[] content, long firstRecordId, long createdMs) {
+            this.content = content;
             this.firstRecordId = firstRecordId;
-            this.recordCount = recordCount;
+            this.createdMs = createdMs;
+            recordCount = content.length;
+            records = MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, producerId, producerEpoch, firstSequence, content);
+            nextSequence += recordCount;
+        }
+
+        PendingBatch renumberBatch() {
+            PendingBatch copy = new PendingBatch(content, firstRecordId, createdMs);
+            // Out of order, even an unsent batch can share its timestamp with a stored one that follows a gap.
+            copy.renumbered = renumbered || sent || !behavior.orderedRetries();
+            return copy;
+        }
+
+        boolean canFailWith(Errors error, long logStartOffset) {
+            return switch (error) {
+                case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
+                // Deleted records cannot be compared with reused or possibly renumbered sequences.
+                case INVALID_RECORD ->
+                    overtaken || renumbered || (logStartOffset > 0 && (sequenceReused || producerEpoch > 0));
+                default -> false;
+            };
         }
     }
 
@@ -216,8 +293,14 @@ public final class ProducerActor extends ClientActor {
                 }
             } else if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && covered) {
                 committed.checkCommitted(batch.firstRecordId);
-            } else if (!isSuccess(error) && !RETRIABLE_ERRORS.contains(error) && pendingBatches.contains(batch)) {
-                throw committed.createViolation("P4", "error=" + error + " makes stock clients renumber their batches");
+            } else if (!isSuccess(error)
+                    && !RETRIABLE_ERRORS.contains(error)
+                    && pendingBatches.contains(batch)
+                    && !batch.canFailWith(error, committed.getHighestLogStartOffset())) {
+                throw committed.createViolation(
+                        "P4",
+                        "error=" + error + " for sequence=" + batch.firstSequence + " of " + ProducerActor.this
+                                + " makes stock clients renumber their batches");
             }
         }
 
@@ -226,7 +309,19 @@ public final class ProducerActor extends ClientActor {
             if (response != null
                     && isSuccess(Errors.forCode(getPartition(response).errorCode()))) {
                 lastProgressMs = simulation.getNowMs();
-                pendingBatches.remove(batch);
+                if (pendingBatches.remove(batch)) {
+                    lastAcknowledgedSequence = batch.firstSequence;
+                    lastAcknowledgedCount = batch.recordCount;
+                    consecutiveFailureCount = 0;
+                }
+                sendBatches();
+                return;
+            }
+            if (response != null
+                    && !RETRIABLE_ERRORS.contains(
+                            Errors.forCode(getPartition(response).errorCode()))
+                    && pendingBatches.contains(batch)) {
+                handleFinalError(batch);
                 sendBatches();
                 return;
             }

@@ -127,7 +127,7 @@ final class ProducerHazardsTest {
             assertThat(produceBatch(B, sequence)).isEqualTo("offset=" + (10 + sequence));
         }
 
-        assertThat(produceBatch(B, 0)).isIn("offset=10", "DUPLICATE_SEQUENCE_NUMBER");
+        assertThat(produceBatch(B, 0)).isEqualTo("offset=10");
         scenario.awaitLog("1:[0,15) 2:[15,45)", B, C);
     }
 

@@ -1,4 +1,4 @@
-package io.epochlog.kafka.produce;
+package io.epochlog.storage;
 
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -18,7 +18,7 @@ final class SnappyFraming {
     private SnappyFraming() {}
 
     /** Consumes {@code data}. Truncated data raises an unchecked exception of the buffer. */
-    static void checkDeclaredSizes(ByteBuffer data, long maxBytes) throws InvalidBatchException {
+    static void checkDeclaredSizes(ByteBuffer data, long maxBytes) throws RecordFormatException {
         if (data.remaining() < CHUNKED_HEADER_BYTES || data.getLong(data.position()) != CHUNKED_MAGIC) {
             checkBlock(data, maxBytes);
             return;
@@ -31,15 +31,15 @@ final class SnappyFraming {
         }
     }
 
-    private static void checkBlock(ByteBuffer block, long maxBytes) throws InvalidBatchException {
+    private static void checkBlock(ByteBuffer block, long maxBytes) throws RecordFormatException {
         long blockSize = block.remaining();
         long declaredSize = Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(block));
         if (declaredSize > blockSize * MAX_EXPANSION) {
-            throw new InvalidBatchException(
+            throw new RecordFormatException(
                     "a snappy block of size=" + blockSize + " cannot hold declaredSize=" + declaredSize);
         }
         if (declaredSize > maxBytes) {
-            throw RecordScanner.createSizeError(maxBytes);
+            throw RecordFormatException.createSizeError(maxBytes);
         }
     }
 }

@@ -1,0 +1,37 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.AppendResult.Status;
+import io.epochlog.storage.BatchHeader;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topic's limits for new batches. They are checked after deduplication (P4): the settings and the leader's time can have
+ * changed since a retry's original was appended.
+ */
+record BatchLimits(int maxBatchBytes, long maxTimestampAheadMs) {
+    static final BatchLimits NONE = new BatchLimits(Integer.MAX_VALUE, Long.MAX_VALUE);
+
+    /** The group coordinator builds the batches of the internal topic itself. */
+    static BatchLimits createFor(Topic topic) {
+        return topic.isInternal()
+                ? NONE
+                : new BatchLimits(
+                        topic.config().getMaxMessageBytes(), topic.config().getMaxTimestampAheadMs());
+    }
+
+    long getMaxTimestampMs(long nowMs) {
+        return nowMs > Long.MAX_VALUE - maxTimestampAheadMs ? Long.MAX_VALUE : nowMs + maxTimestampAheadMs;
+    }
+
+    @Nullable
+    Status findViolation(ByteBuffer batch, long nowMs) {
+        if (batch.remaining() > maxBatchBytes) {
+            return Status.TOO_LARGE;
+        }
+        return BatchHeader.getMaxTimestampMs(batch, batch.position()) > getMaxTimestampMs(nowMs)
+                ? Status.TIMESTAMP_AHEAD
+                : null;
+    }
+}

@@ -1,0 +1,235 @@
+package io.epochlog.replication;
+
+import io.epochlog.replication.AppendResult.Status;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.BatchMatch;
+import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.SequenceCheck;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P4: decides what one leader does with a producer's batch. Sequences alone prove no duplicate, because after an error
+ * clients reuse, skip and renumber them. docs/producers.md has these rules as a table. Confined to the state thread.
+ */
+final class SequencePolicy {
+    /** Java splits a batch after MESSAGE_TOO_LARGE, and does so forever if that leaves it unchanged. */
+    private static final int MAX_SIZE_REFUSAL_COUNT = 3;
+
+    private static final Decision APPEND = new Decision.Append();
+    private static final Decision COMPARE = new Decision.Compare();
+    private static final Decision RETRY = new Decision.Retry();
+
+    /** What to do with a batch. */
+    sealed interface Decision {
+        record Append() implements Decision {}
+
+        record AppendRemainder(BatchMatch.StoredPrefix prefix) implements Decision {}
+
+        /** Compare the batch with the log, and ask again. */
+        record Compare() implements Decision {}
+
+        /** Answer with an error that clients retry unchanged. */
+        record Retry() implements Decision {}
+
+        /** Report success without appending, once the log is committed up to {@code requiredOffset}. */
+        record Acknowledge(long requiredOffset, AppendResult result) implements Decision {}
+
+        /** Answer with a final error, after which clients renumber their other batches. */
+        record Fail(Status status) implements Decision {}
+    }
+
+    private record Attempt(WaitingBatch waiting, ProducerBatch header, RetryState state, boolean repeated) {}
+
+    private final Leader leader;
+    private final RetryMemory memory;
+    private final ActiveClock clock;
+
+    /** Only for producers that recently had an error. */
+    private final Map<Long, RetryState> statesByProducerId = new HashMap<>();
+
+    SequencePolicy(Leader leader, RetryMemory memory, ActiveClock clock) {
+        this.leader = leader;
+        this.memory = memory;
+        this.clock = clock;
+    }
+
+    Decision decideBatch(WaitingBatch waiting, SequenceCheck check) {
+        RetryState knownState = findState(waiting);
+        BatchMatch match = waiting.match();
+        if (match != null) {
+            return decideByContent(beginAttempt(waiting), check, match);
+        }
+        if (check instanceof SequenceCheck.Next && !startsHigherEpoch(waiting)) {
+            if (knownState != null
+                    && knownState.hasReusedSequence()
+                    && !knownState.isCurrentConnection(waiting.connectionId())) {
+                // After a reuse, a delayed copy of a stored batch can have the next sequence.
+                Attempt attempt = beginAttempt(waiting);
+                return attempt.repeated() ? decideNewRecords(attempt, check) : requestRetry(attempt);
+            }
+            Status violation = leader.findLimitViolation(waiting.bytes());
+            if (violation == null) {
+                recordArrival(waiting);
+                return APPEND;
+            }
+            return waiting.getProducerId() == BatchHeader.NO_PRODUCER_ID
+                    ? new Decision.Fail(violation)
+                    : failBatch(beginAttempt(waiting), violation);
+        }
+        boolean repeated = knownState != null
+                && knownState.isRepeated(ProducerBatch.readFrom(waiting.bytes()), waiting.connectionId());
+        // The missing batch is usually still to be retried.
+        return check instanceof SequenceCheck.Gap && !repeated ? requestRetry(beginAttempt(waiting)) : COMPARE;
+    }
+
+    /** Notes a batch that needs no decision. It can fill a gap, so the producer's higher batches are not repeated. */
+    void recordArrival(WaitingBatch waiting) {
+        RetryState state = findState(waiting);
+        if (state != null) {
+            state.removeRefusalsFrom(ProducerBatch.readFrom(waiting.bytes()));
+        }
+    }
+
+    /** Notes a retriable error for a batch that is in the log below {@code endOffset}. */
+    void recordUndecidedBatch(long producerId, long endOffset) {
+        if (producerId != BatchHeader.NO_PRODUCER_ID) {
+            getOrCreateState(producerId).markUndecided(endOffset);
+        }
+    }
+
+    /** Call when batches can be refused without reaching this policy. */
+    void clearRefusals() {
+        statesByProducerId.values().forEach(RetryState::clearRefusals);
+    }
+
+    /** A client renumbers its unacknowledged batches from 0 in a new epoch, although they may be stored. */
+    private static boolean startsHigherEpoch(WaitingBatch waiting) {
+        ByteBuffer bytes = waiting.bytes();
+        return waiting.getProducerId() != BatchHeader.NO_PRODUCER_ID
+                && BatchHeader.getFirstSequence(bytes, bytes.position()) == 0
+                && BatchHeader.getProducerEpoch(bytes, bytes.position()) > 0;
+    }
+
+    private Decision decideByContent(Attempt attempt, SequenceCheck check, BatchMatch match) {
+        return switch (match) {
+            // Evidence for not appending: every record equals one in the log. If retention has deleted the original,
+            // only its exact sequence range remains to compare.
+            case BatchMatch.Stored(long baseOffset, long endOffset) -> {
+                attempt.state().markDecided(endOffset);
+                yield new Decision.Acknowledge(endOffset, new AppendResult(Status.COMMITTED, baseOffset));
+            }
+            // Evidence for not appending the first records: they equal the producer's last ones in the log.
+            case BatchMatch.StoredPrefix prefix -> {
+                Status violation = leader.findLimitViolation(prefix.remainder());
+                yield violation == null ? new Decision.AppendRemainder(prefix) : failBatch(attempt, violation);
+            }
+            // Evidence for not appending: below the log start, which is committed, the producer's epoch had every
+            // sequence from 0 to past these. A gap is a sequence that the producer has not reached.
+            case BatchMatch.Deleted() ->
+                check instanceof SequenceCheck.Gap
+                        ? failBatch(attempt, Status.CONFLICT)
+                        : new Decision.Acknowledge(0, new AppendResult(Status.OLD_DUPLICATE, -1));
+            case BatchMatch.LowerEpoch() -> failBatch(attempt, Status.STALE_PRODUCER_EPOCH);
+            case BatchMatch.Conflict _ -> failBatch(attempt, Status.CONFLICT);
+            case BatchMatch.Renumbered _ -> decidePossibleCopy(attempt, check, match);
+            case BatchMatch.PossiblyRenumbered _ ->
+                attempt.state()
+                                .addPossiblyRenumbered(
+                                        match,
+                                        BatchHeader.getChecksum(
+                                                attempt.waiting().bytes()))
+                        ? failBatch(attempt, Status.CONFLICT)
+                        : decideNewRecords(attempt, check);
+            // On one connection the client has read the answer to the stored batch, so it is not retrying that.
+            case BatchMatch.OtherTimestamp(long storedOffset) ->
+                attempt.state()
+                                        .wasAppendedOnConnection(
+                                                storedOffset, attempt.waiting().connectionId())
+                                && !attempt.state().hasUndecidedBatch()
+                        ? decideNewRecords(attempt, check)
+                        : decidePossibleCopy(attempt, check, match);
+            case BatchMatch.Absent _ -> decideNewRecords(attempt, check);
+            case BatchMatch.Unreadable() -> requestRetry(attempt);
+        };
+    }
+
+    /**
+     * Appending a copy would duplicate it, and acknowledging new records would lose them. The client drops a failed batch
+     * and starts another epoch, so the same content after that is new; failing it again would never end.
+     */
+    private Decision decidePossibleCopy(Attempt attempt, SequenceCheck check, BatchMatch match) {
+        short epoch = attempt.header().epoch();
+        if (attempt.state().hasFailedCopy(match, epoch)) {
+            return decideNewRecords(attempt, check);
+        }
+        Decision decision = failBatch(attempt, Status.CONFLICT);
+        // A later batch can be renumbered again, for the failure of an earlier one, before its own answer is read.
+        if (decision instanceof Decision.Fail && attempt.header().firstSequence() == 0) {
+            attempt.state().addFailedCopy(match, epoch);
+        }
+        return decision;
+    }
+
+    /** Appends out of sequence only if the batch cannot be a delayed copy that its client has given up. */
+    private Decision decideNewRecords(Attempt attempt, SequenceCheck check) {
+        RetryState state = attempt.state();
+        long connectionId = attempt.waiting().connectionId();
+        boolean current = state.isCurrentConnection(connectionId) && !(check instanceof SequenceCheck.Gap);
+        if (!(check instanceof SequenceCheck.Next || attempt.repeated() || current)) {
+            return requestRetry(attempt);
+        }
+        Status violation = leader.findLimitViolation(attempt.waiting().bytes());
+        if (violation != null) {
+            return failBatch(attempt, violation);
+        }
+        if (!(check instanceof SequenceCheck.Next || check instanceof SequenceCheck.Gap)) {
+            state.markSequenceReused();
+        }
+        state.setConnection(connectionId, leader.getLog().getLogEndOffset());
+        state.markDecided(Long.MAX_VALUE);
+        return APPEND;
+    }
+
+    /** A final error makes the client renumber its undecided batches, so it waits until the client has retried those. */
+    private static Decision failBatch(Attempt attempt, Status status) {
+        RetryState state = attempt.state();
+        if (state.hasUndecidedBatch() && !attempt.repeated()) {
+            return requestRetry(attempt);
+        }
+        state.markDecided(Long.MAX_VALUE);
+        if (attempt.header().firstSequence() != 0) {
+            state.addLaterFailure(attempt.header().epoch());
+        }
+        boolean unsplittable =
+                status == Status.TOO_LARGE && state.addSizeRefusal(attempt.header()) >= MAX_SIZE_REFUSAL_COUNT;
+        return new Decision.Fail(unsplittable ? Status.UNSPLITTABLE : status);
+    }
+
+    private static Decision requestRetry(Attempt attempt) {
+        attempt.state().addRefusal(attempt.header(), attempt.waiting().connectionId());
+        return RETRY;
+    }
+
+    private Attempt beginAttempt(WaitingBatch waiting) {
+        ProducerBatch header = ProducerBatch.readFrom(waiting.bytes());
+        RetryState state = getOrCreateState(waiting.getProducerId());
+        boolean repeated = state.isRepeated(header, waiting.connectionId());
+        state.removeRefusalsFrom(header);
+        return new Attempt(waiting, header, state, repeated);
+    }
+
+    private @Nullable RetryState findState(WaitingBatch waiting) {
+        return statesByProducerId.isEmpty() ? null : statesByProducerId.get(waiting.getProducerId());
+    }
+
+    private RetryState getOrCreateState(long producerId) {
+        // The expiry task refers only to the map, so that it does not retain an ended leader.
+        Map<Long, RetryState> states = statesByProducerId;
+        RetryState state = states.computeIfAbsent(producerId, _ -> new RetryState());
+        memory.recordUse(state, clock.getActiveMs(), () -> states.remove(producerId));
+        return state;
+    }
+}

@@ -1,0 +1,33 @@
+package io.epochlog.replication;
+
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.BatchMatch;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch that a leader has neither appended nor answered.
+ *
+ * @param match null until the batch has been compared with the log
+ */
+record WaitingBatch(
+        ByteBuffer bytes,
+        long connectionId,
+        Consumer<AppendResult> callback,
+        long arrivalMs,
+        @Nullable BatchMatch match) {
+    long getProducerId() {
+        return BatchHeader.getProducerId(bytes, bytes.position());
+    }
+
+    AppendResult createResult(AppendResult.Status status, long baseOffset) {
+        boolean sequenceReused = (match instanceof BatchMatch.Absent absent && absent.sequenceReused())
+                || (match instanceof BatchMatch.Conflict conflict && conflict.sequenceReused());
+        return new AppendResult(status, baseOffset, sequenceReused);
+    }
+
+    WaitingBatch withMatch(BatchMatch newMatch) {
+        return new WaitingBatch(bytes, connectionId, callback, arrivalMs, newMatch);
+    }
+}

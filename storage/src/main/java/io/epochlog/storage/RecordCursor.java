@@ -1,0 +1,248 @@
+package io.epochlog.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records of one batch in place, or through a fixed buffer if they are compressed. A broker decodes clients'
+ * records only with this class: Kafka's iterator allocates an object per header, and 40 KB of gzip can hold 20 million.
+ *
+ * <p>Each {@link #beginRecord} is followed by one call that consumes the record's <em>content</em>: its key, value and
+ * headers. Confined to one thread.
+ */
+public final class RecordCursor implements Closeable {
+    public static final int BUFFER_BYTES = 16 * 1024;
+
+    private static final int MAX_VARINT_BYTES = 5;
+    private static final int MAX_VARLONG_BYTES = 10;
+
+    private final byte[] bytes;
+    private final @Nullable InputStream source;
+    private final long maxDecompressedBytes;
+    private final long baseTimestampMs;
+    private int position;
+    private int limit;
+
+    /** The position within the decoded records of index 0 of {@code bytes}. */
+    private long bufferPosition;
+
+    private long recordEndPosition;
+    private long timestampMs;
+    private int offsetDelta;
+
+    /** Opens a validated batch that fills a heap buffer. */
+    RecordCursor(ByteBuffer batch) throws RecordFormatException {
+        this(batch, new byte[isCompressed(batch) ? BUFFER_BYTES : 0], BufferSupplier.NO_CACHING, Integer.MAX_VALUE);
+    }
+
+    /** Opens the batch that fills the heap buffer {@code batch}. {@code buffer} is in use until {@link #close}. */
+    @SuppressWarnings("ByteBufferBackingArray")
+    public RecordCursor(ByteBuffer batch, byte[] buffer, BufferSupplier codecBuffers, long maxDecompressedBytes)
+            throws RecordFormatException {
+        this.maxDecompressedBytes = maxDecompressedBytes;
+        baseTimestampMs = BatchHeader.getBaseTimestampMs(batch, 0);
+        if (!isCompressed(batch)) {
+            source = null;
+            bytes = batch.array();
+            position = batch.arrayOffset() + BatchHeader.SIZE_BYTES;
+            limit = batch.arrayOffset() + batch.limit();
+            bufferPosition = -position;
+        } else {
+            source = openSource(batch, codecBuffers, maxDecompressedBytes);
+            bytes = buffer;
+        }
+    }
+
+    /** Returns how many bytes the codec has delivered. */
+    public long getDecompressedBytes() {
+        return source == null ? 0 : bufferPosition + limit;
+    }
+
+    /** Returns how many bytes of records were consumed. */
+    long getPosition() {
+        return bufferPosition + position;
+    }
+
+    public long getTimestampMs() {
+        return timestampMs;
+    }
+
+    public int getOffsetDelta() {
+        return offsetDelta;
+    }
+
+    /** Returns the size of the current record's unconsumed content. */
+    int getContentBytes() {
+        return (int) (recordEndPosition - getPosition());
+    }
+
+    public boolean hasRemaining() throws RecordFormatException {
+        return position < limit || refillBuffer();
+    }
+
+    public void beginRecord() throws RecordFormatException {
+        int sizeBytes = readVarint();
+        recordEndPosition = getPosition() + sizeBytes;
+        skipBytes(1); // Attributes, which the format does not use.
+        timestampMs = baseTimestampMs + readZigzag(MAX_VARLONG_BYTES);
+        offsetDelta = readVarint();
+    }
+
+    /** Requires that the fields of the content fill the record's declared size. */
+    public void validateContent() throws RecordFormatException {
+        skipNullableField(); // Key.
+        skipNullableField(); // Value.
+        int headerCount = readVarint();
+        if (headerCount < 0) {
+            throw new RecordFormatException("the record at index=" + offsetDelta + " has headerCount=" + headerCount);
+        }
+        for (int header = 0; header < headerCount; header++) {
+            skipBytes(readVarint());
+            skipNullableField();
+        }
+        if (getPosition() != recordEndPosition) {
+            throw new RecordFormatException("the record at index=" + offsetDelta + " declares endPosition="
+                    + recordEndPosition + " but has endPosition=" + getPosition());
+        }
+    }
+
+    void skipContent() throws RecordFormatException {
+        skipBytes(getContentBytes());
+    }
+
+    void skipRecords(int recordCount) throws RecordFormatException {
+        for (int index = 0; index < recordCount; index++) {
+            beginRecord();
+            skipContent();
+        }
+    }
+
+    /** Consumes the content of both current records, and returns whether it is equal. */
+    boolean compareContent(RecordCursor other) throws RecordFormatException {
+        boolean equal = getContentBytes() == other.getContentBytes();
+        while (equal && getContentBytes() > 0) {
+            int length = other.requireBytes(requireBytes(getContentBytes()));
+            equal = Arrays.equals(
+                    bytes, position, position + length, other.bytes, other.position, other.position + length);
+            position += length;
+            other.position += length;
+        }
+        skipContent();
+        other.skipContent();
+        return equal;
+    }
+
+    void copyContent(OutputStream target) throws IOException {
+        while (getContentBytes() > 0) {
+            int length = requireBytes(getContentBytes());
+            target.write(bytes, position, length);
+            position += length;
+        }
+    }
+
+    @Override
+    public void close() throws RecordFormatException {
+        try {
+            if (source != null) {
+                source.close();
+            }
+        } catch (IOException e) {
+            throw createCodecError(e);
+        }
+    }
+
+    public static boolean isCompressed(ByteBuffer batch) {
+        return BatchHeader.getCompressionId(batch, 0) != CompressionType.NONE.id;
+    }
+
+    private static InputStream openSource(ByteBuffer batch, BufferSupplier codecBuffers, long maxBytes)
+            throws RecordFormatException {
+        Compression codec = CompressionCodecs.getCodec(BatchHeader.getCompressionId(batch, 0));
+        ByteBuffer data = batch.duplicate().position(BatchHeader.SIZE_BYTES);
+        try {
+            if (codec.type() == CompressionType.SNAPPY) {
+                SnappyFraming.checkDeclaredSizes(data.duplicate(), maxBytes);
+            }
+            return codec.wrapForInput(data, RecordBatch.MAGIC_VALUE_V2, codecBuffers);
+        } catch (RuntimeException e) {
+            throw createCodecError(e);
+        }
+    }
+
+    private static RecordFormatException createCodecError(Exception cause) {
+        return new RecordFormatException("the records cannot be decompressed: " + cause);
+    }
+
+    private void skipNullableField() throws RecordFormatException {
+        int length = readVarint();
+        if (length != -1) {
+            skipBytes(length);
+        }
+    }
+
+    private void skipBytes(int length) throws RecordFormatException {
+        if (length < 0) {
+            throw new RecordFormatException("a record has a field of length=" + length);
+        }
+        for (int remainingLength = length; remainingLength > 0; ) {
+            int skippedLength = requireBytes(remainingLength);
+            position += skippedLength;
+            remainingLength -= skippedLength;
+        }
+    }
+
+    private int readVarint() throws RecordFormatException {
+        long value = readZigzag(MAX_VARINT_BYTES);
+        if (value != (int) value) {
+            throw new RecordFormatException("a record has a varint of value=" + value + ", which exceeds 32 bits");
+        }
+        return (int) value;
+    }
+
+    private long readZigzag(int maxBytes) throws RecordFormatException {
+        long bits = 0;
+        for (int index = 0; index < maxBytes; index++) {
+            requireBytes(1);
+            byte next = bytes[position++];
+            bits |= (next & 0x7FL) << (7 * index);
+            if (next >= 0) {
+                return (bits >>> 1) ^ -(bits & 1);
+            }
+        }
+        throw new RecordFormatException("a record has a varint of more than maxBytes=" + maxBytes);
+    }
+
+    /** Returns how many bytes are in the buffer, at least one and at most {@code maxLength}. */
+    private int requireBytes(int maxLength) throws RecordFormatException {
+        if (!hasRemaining()) {
+            throw new RecordFormatException("the batch ends before the last record that its recordCount declares");
+        }
+        return Math.min(maxLength, limit - position);
+    }
+
+    private boolean refillBuffer() throws RecordFormatException {
+        if (source == null) {
+            return false;
+        }
+        bufferPosition += limit;
+        position = 0;
+        try {
+            limit = source.readNBytes(bytes, 0, bytes.length);
+        } catch (IOException | RuntimeException e) {
+            throw createCodecError(e);
+        }
+        if (getDecompressedBytes() > maxDecompressedBytes) {
+            throw RecordFormatException.createSizeError(maxDecompressedBytes);
+        }
+        return limit > 0;
+    }
+}
