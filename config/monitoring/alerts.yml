@@ -49,6 +49,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.instance }} stopped {{ $value }} replicas whose leader contradicts committed records.'
+      - alert: EpochlogClockSkew
+        expr: abs(epochlog_clock_skew_milliseconds) > 10000
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The clock of {{ $labels.instance }} is off by {{ $value }} ms. A second wrong clock can expire records early.'
       - alert: EpochlogForcedElection
         expr: sum by (job) (increase(epochlog_controller_forced_elections_total[1h])) > 0
         labels: {severity: critical}

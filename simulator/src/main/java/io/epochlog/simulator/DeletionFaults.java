@@ -46,22 +46,22 @@ final class DeletionFaults {
         simulation.scheduleMs(random.nextInt(MAX_DURATION_MS), () -> shiftClock(wrongClockBrokerId, -deltaMs));
     }
 
-    void changeRetention() {
-        int choice = random.nextInt(4);
-        ControllerRequest request = new ControllerRequest.AlterTopicSettings(
-                topic.id(),
-                new TreeMap<>(Map.of(
-                        "retention.ms", String.valueOf(choice == 0 ? random.nextInt(500, 3_000) : -1),
-                        "retention.bytes", String.valueOf(choice == 1 ? random.nextInt(2_000, 20_000) : -1))),
-                List.of(),
-                false);
+    void setRandomRetention() {
+        int choice = random.nextInt(3);
+        setRetention(choice == 0 ? random.nextInt(500, 3_000) : -1, choice == 1 ? random.nextInt(2_000, 20_000) : -1);
+    }
+
+    void setRetention(long retentionMs, long retentionBytes) {
+        Map<String, String> settings = new TreeMap<>(
+                Map.of("retention.ms", String.valueOf(retentionMs), "retention.bytes", String.valueOf(retentionBytes)));
+        ControllerRequest request = new ControllerRequest.AlterTopicSettings(topic.id(), settings, List.of(), false);
         cluster.sendRequest(
                 pickBrokerId(), request, reply -> cluster.getTimeline().recordEvent(null, request + ": " + reply));
     }
 
     /** Flips bits in what the node sends to every other node. */
     void corruptMessages(int nodeId) {
-        double rate = random.nextDouble(0.005, 0.2);
+        double rate = random.nextDouble(0.02, 0.4);
         cluster.listNodeIds().forEach(peerId -> simulation.getNetwork().setCorruptionRate(nodeId, peerId, rate));
     }
 

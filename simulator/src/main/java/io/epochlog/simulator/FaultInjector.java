@@ -146,13 +146,7 @@ final class FaultInjector {
             }
             case CLOCK_JUMP -> deletionFaults.shiftClock(nodeId, random.nextLong(-100_000, 100_000));
             case TEMPORARY_CLOCK_JUMP -> deletionFaults.shiftOneClockTemporarily();
-            case RETENTION_CHANGE -> {
-                int leaderId = findLeaderId(pickPartitionId());
-                if (leaderId >= 0 && random.nextBoolean()) {
-                    blockLinks(leaderId, cluster.listNodeIds(), true);
-                }
-                deletionFaults.changeRetention();
-            }
+            case RETENTION_CHANGE -> changeRetention();
             case EMPTIED_DISK -> {
                 node.losePower();
                 node.getDisk().wipe();
@@ -207,6 +201,22 @@ final class FaultInjector {
             network.unblockLink(nodeId, peerId);
             network.unblockLink(peerId, nodeId);
         }));
+    }
+
+    /** Half the time, sets a limit and then removes it while a leader, whose records are about to be due, is cut off. */
+    private void changeRetention() {
+        if (random.nextBoolean()) {
+            deletionFaults.setRandomRetention();
+            return;
+        }
+        deletionFaults.setRetention(random.nextInt(500, 1_000), -1);
+        scheduleFault(300, () -> {
+            int leaderId = findLeaderId(pickPartitionId());
+            if (leaderId >= 0) {
+                blockLinks(leaderId, cluster.listNodeIds(), true);
+            }
+            deletionFaults.setRetention(-1, -1);
+        });
     }
 
     private void loseMessages(int nodeId, int peerId) {

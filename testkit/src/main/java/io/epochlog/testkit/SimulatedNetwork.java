@@ -128,7 +128,7 @@ public final class SimulatedNetwork {
         Double rate = corruptionRates.isEmpty() ? null : corruptionRates.get(new Link(sourceId, targetId));
         if (rate != null && random.nextDouble() < rate) {
             // Most bytes are in batches, which have their own CRC. The offsets follow them.
-            int distance = random.nextInt(random.nextBoolean() ? frame.limit() : Math.min(frame.limit(), 24));
+            int distance = random.nextInt(random.nextInt(4) == 0 ? frame.limit() : Math.min(frame.limit(), 16));
             int index = frame.limit() - 1 - distance;
             frame.put(index, (byte) (frame.get(index) ^ (1 << random.nextInt(Byte.SIZE))));
         }

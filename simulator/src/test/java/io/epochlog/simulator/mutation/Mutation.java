@@ -8,7 +8,13 @@ import java.util.List;
 /** One broken rule each. */
 @SuppressWarnings("ImmutableEnumChecker")
 enum Mutation {
-    R1_DAMAGED_MESSAGE_IS_APPLIED(Patch.overrideResult("runtime.network.MessageFraming#readMessage -> isIntact", true)),
+    /** Damaged messages break much else too, so only a deletion counts. */
+    R1_DAMAGED_LOG_START_IS_APPLIED(
+            "deleted the records below",
+            Patch.replaceCall(
+                    "replication.Follower#getLogStartLimit -> getLogStartLimit",
+                    (code, _) -> code.pop2().loadConstant(Long.MAX_VALUE)),
+            Patch.overrideResult("runtime.network.MessageFraming#readMessage -> isIntact", true)),
     R2_RESTARTED_BROKER_STAYS_MEMBER(Patch.redirectCall(
             "controller.LeaderElections#reconcilePartition -> listCleanCandidates", "listCandidatesByBrokerId")),
     R3_POSITION_OMITS_EMPTY_EPOCHS(Patch.redirectCall(
@@ -68,7 +74,15 @@ enum Mutation {
 
     final List<Patch> patches;
 
+    /** Text that the violation must contain. */
+    final String expectedText;
+
     Mutation(Patch... patches) {
+        this("", patches);
+    }
+
+    Mutation(String expectedText, Patch... patches) {
+        this.expectedText = expectedText;
         this.patches = List.of(patches);
     }
 }

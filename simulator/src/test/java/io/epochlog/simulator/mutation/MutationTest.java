@@ -35,6 +35,7 @@ final class MutationTest {
                     .parallel()
                     .mapToObj(seed -> findDetection(seed))
                     .flatMap(Optional::stream)
+                    .filter(detection -> detection.message().contains(mutation.expectedText))
                     .toList());
             if (MEASURED_SEED_COUNT > 0 || detections.stream().anyMatch(Detection::isPromiseViolation)) {
                 break;
