@@ -1,12 +1,19 @@
 package io.epochlog.groups;
 
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
@@ -22,11 +29,19 @@ import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and adapts the requests of the classic group protocol. Called on the state thread. */
 final class ClassicGroupApi {
-    /** A member ID is the client ID or instance ID plus a UUID, and must fit a protocol string of 32,767 bytes. */
-    private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 10_000;
+    private static final int MAX_PROTOCOL_COUNT = 32;
+    private static final int MAX_PROTOCOL_NAME_LENGTH = 255;
+    private static final int MAX_PROTOCOL_BYTES = 2 << 20;
 
     private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
@@ -43,17 +58,25 @@ final class ClassicGroupApi {
             request.setRebalanceTimeoutMs(request.sessionTimeoutMs());
         }
         PendingRequest<JoinGroupResponseData> pending = new PendingRequest<>(
-                (shard, reply) -> runJoin(shard, context, request, reply),
+                (shard, reply) -> {
+                    shard.updateGroup(request.groupId(), machine -> runJoin(machine, context, request, reply));
+                    shard.getBlockedRequests()
+                            .trackRequest(ApiKeys.JOIN_GROUP, request.groupId(), request.memberId(), reply);
+                },
                 error -> new JoinGroupResponseData()
                         .setMemberId(request.memberId())
                         .setErrorCode(error.error().code()),
                 response -> callback.accept(new JoinGroupResponse(response, context.apiVersion()).data()));
-        String memberIdPrefix = Objects.toString(request.groupInstanceId(), Objects.toString(context.clientId(), ""));
+
         if (request.sessionTimeoutMs() < settings.minSessionTimeoutMs()
                 || request.sessionTimeoutMs() > settings.maxSessionTimeoutMs()) {
             pending.fail(Errors.INVALID_SESSION_TIMEOUT);
-        } else if (memberIdPrefix.length() > MAX_MEMBER_ID_PREFIX_LENGTH) {
+        } else if (exceedsLimits(context, request)) {
             pending.fail(Errors.INVALID_REQUEST);
+        } else if (!request.groupId().isEmpty()
+                && (request.protocolType().isEmpty() || request.protocols().isEmpty())) {
+            // Kafka would store the group before it refuses the member.
+            pending.fail(Errors.INCONSISTENT_GROUP_PROTOCOL);
         } else {
             submitRequest(request.groupId(), pending);
         }
@@ -63,7 +86,7 @@ final class ClassicGroupApi {
     void syncGroup(RequestContext context, SyncGroupRequestData request, Consumer<ApiMessage> callback) {
         PendingRequest<SyncGroupResponseData> pending = new PendingRequest<>(
                 (shard, reply) -> {
-                    shard.applyResult(shard.getStateMachine().classicGroupSync(context, request, reply));
+                    shard.updateGroup(request.groupId(), machine -> runSync(machine, context, request, reply));
                     shard.getBlockedRequests()
                             .trackRequest(ApiKeys.SYNC_GROUP, request.groupId(), request.memberId(), reply);
                 },
@@ -85,8 +108,10 @@ final class ClassicGroupApi {
         submitRequest(
                 request.groupId(),
                 new PendingRequest<HeartbeatResponseData>(
-                        (shard, reply) -> reply.complete(
-                                shard.applyResult(shard.getStateMachine().classicGroupHeartbeat(context, request))),
+                        (shard, reply) -> reply.complete(shard.callGroup(
+                                request.groupId(),
+                                machine -> machine.applyResult(
+                                        machine.getStateMachine().classicGroupHeartbeat(context, request)))),
                         error -> new HeartbeatResponseData().setErrorCode(replaceLoadError(error, Errors.NONE)),
                         callback::accept));
     }
@@ -99,22 +124,108 @@ final class ClassicGroupApi {
                 request.groupId(),
                 new PendingRequest<LeaveGroupResponseData>(
                         (shard, reply) -> reply.complete(
-                                shard.applyResult(shard.getStateMachine().classicGroupLeave(context, request))),
+                                shard.callGroup(request.groupId(), machine -> runLeave(machine, context, request))),
                         error -> createLeaveFailure(request, error.error()),
                         response -> callback.accept(new LeaveGroupResponse(response, context.apiVersion()).data())));
     }
 
+    private static boolean exceedsLimits(RequestContext context, JoinGroupRequestData request) {
+        return RequestLimits.hasOversizedString(Stream.of(request.groupInstanceId(), context.clientId()))
+                || Utils.utf8Length(request.memberId()) > Short.MAX_VALUE
+                || request.protocolType().length() > MAX_PROTOCOL_NAME_LENGTH
+                || request.protocols().size() > MAX_PROTOCOL_COUNT
+                || request.protocols().stream()
+                        .anyMatch(protocol -> protocol.name().length() > MAX_PROTOCOL_NAME_LENGTH)
+                || MemberMemory.estimateProtocolBytes(request.protocols()) > MAX_PROTOCOL_BYTES;
+    }
+
     private static void runJoin(
-            Shard shard,
+            GroupMachine machine,
             RequestContext context,
             JoinGroupRequestData request,
             CompletableFuture<JoinGroupResponseData> reply) {
-        // Kafka would drop the empty group from memory before it refuses the member, which hides the group's offsets.
-        if (!request.memberId().isEmpty() && shard.isEmptyConsumerGroup(request.groupId())) {
-            throw Errors.UNKNOWN_MEMBER_ID.exception();
+        // Kafka counts a repeated name as the support of a further member, after which it can select no protocol.
+        Set<String> protocolNames = new HashSet<>();
+        request.protocols().removeIf(protocol -> !protocolNames.add(protocol.name()));
+        if (request.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)) {
+            request.protocols().forEach(protocol -> checkSubscription(machine, protocol.metadata()));
         }
-        shard.applyResult(shard.getStateMachine().classicGroupJoin(context, request, reply, true));
-        shard.getBlockedRequests().trackRequest(ApiKeys.JOIN_GROUP, request.groupId(), request.memberId(), reply);
+        long identityBytes = MemberMemory.estimateIdentityBytes(
+                Objects.requireNonNullElse(request.groupInstanceId(), context.clientId()), context.clientId());
+        Collection<JoinGroupRequestProtocol> replacedProtocols = findProtocols(machine.findGroup(), request);
+        long addedBytes = MemberMemory.estimateProtocolBytes(request.protocols())
+                + (replacedProtocols == null ? identityBytes : -MemberMemory.estimateProtocolBytes(replacedProtocols));
+        // A member's metadata lists its partitions, and so varies between rebalances.
+        machine.checkAdmission(replacedProtocols == null ? addedBytes : 0);
+        machine.applyResult(machine.getStateMachine().classicGroupJoin(context, request, reply, true));
+        if (machine.findGroup() instanceof ClassicGroup group) {
+            machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
+            if (replacedProtocols != null && request.memberId().isEmpty()) {
+                machine.recordDepartures();
+            }
+        }
+    }
+
+    /** A classic group treats subscriptions as opaque bytes. A KIP-848 group parses them, also in later operations. */
+    private static void checkSubscription(GroupMachine machine, byte[] metadata) {
+        ConsumerProtocolSubscription subscription = EmbeddedProtocol.parseSubscription(metadata);
+        if (subscription == null) {
+            if (machine.findGroup() instanceof ConsumerGroup group && !group.isEmpty()) {
+                throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+            }
+        } else if (RequestLimits.hasOversizedString(
+                Stream.concat(subscription.topics().stream(), Stream.ofNullable(subscription.rackId())))) {
+            throw Errors.INVALID_REQUEST.exception();
+        }
+    }
+
+    /** Returns the protocols of the member that {@code request} updates or replaces, or null for a new member. */
+    private static @Nullable Collection<JoinGroupRequestProtocol> findProtocols(
+            @Nullable Group group, JoinGroupRequestData request) {
+        String instanceId = request.groupInstanceId();
+        if (group instanceof ClassicGroup classicGroup) {
+            if (instanceId != null && classicGroup.isPendingMember(request.memberId())) {
+                throw Errors.UNKNOWN_MEMBER_ID.exception();
+            }
+            ClassicGroupMember member = classicGroup.member(
+                    instanceId == null ? request.memberId() : classicGroup.staticMemberId(instanceId));
+            return member == null ? null : member.supportedProtocols();
+        }
+        if (group instanceof ConsumerGroup consumerGroup) {
+            ConsumerGroupMember member = instanceId == null
+                    ? consumerGroup.members().get(request.memberId())
+                    : consumerGroup.staticMember(instanceId);
+            return member == null ? null : member.supportedJoinGroupRequestProtocols();
+        }
+        return null;
+    }
+
+    /**
+     * KAFKA-21719: after a migration Kafka accepts only the member's first protocol, although the classic group may have
+     * told it another one.
+     */
+    private static void runSync(
+            GroupMachine machine,
+            RequestContext context,
+            SyncGroupRequestData request,
+            CompletableFuture<SyncGroupResponseData> reply) {
+        String protocolName = request.protocolName();
+        ConsumerGroupMember member = machine.findConsumerMember(request.memberId());
+        if (protocolName != null
+                && member != null
+                && member.supportedJoinGroupRequestProtocols().find(protocolName) != null) {
+            request.setProtocolName(null);
+            var _ = reply.thenAccept(response -> response.setProtocolName(protocolName));
+        }
+        machine.applyResult(machine.getStateMachine().classicGroupSync(context, request, reply));
+    }
+
+    private static LeaveGroupResponseData runLeave(
+            GroupMachine machine, RequestContext context, LeaveGroupRequestData request) {
+        LeaveGroupResponseData response =
+                machine.applyResult(machine.getStateMachine().classicGroupLeave(context, request));
+        machine.recordDepartures();
+        return response;
     }
 
     private static LeaveGroupResponseData createLeaveFailure(LeaveGroupRequestData request, Errors error) {

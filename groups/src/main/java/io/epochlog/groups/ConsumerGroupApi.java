@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -23,21 +24,24 @@ final class ConsumerGroupApi {
     }
 
     void handleHeartbeat(
-            RequestContext context, ConsumerGroupHeartbeatRequestData request, Consumer<ApiMessage> callback) {
+            RequestContext context,
+            ConsumerGroupHeartbeatRequestData request,
+            TopicFilter filter,
+            Consumer<ApiMessage> callback) {
         if (context.apiVersion() == 0
                 && request.memberEpoch() == 0
                 && request.memberId().isEmpty()) {
             request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
         }
         PendingRequest<ConsumerGroupHeartbeatResponseData> pending = new PendingRequest<>(
-                (shard, reply) -> reply.complete(
-                        shard.applyResult(shard.getStateMachine().consumerGroupHeartbeat(context, request))
-                                .setHeartbeatIntervalMs(shard.getHeartbeatIntervalMs(request.groupId()))),
+                (shard, reply) -> reply.complete(shard.callGroup(
+                        request.groupId(),
+                        machine -> new ConsumerHeartbeat(machine, context, request, filter).runHeartbeat())),
                 error -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(error.error().code())
                         .setErrorMessage(limitLength(error.message())),
                 callback::accept);
-        String violation = findViolation(request);
+        String violation = findViolation(context, request);
         if (violation != null) {
             pending.fail(new ApiError(Errors.INVALID_REQUEST, violation));
         } else if (request.serverAssignor() != null
@@ -56,7 +60,7 @@ final class ConsumerGroupApi {
         return message == null ? null : message.substring(0, Math.min(message.length(), 1_000));
     }
 
-    private static @Nullable String findViolation(ConsumerGroupHeartbeatRequestData request) {
+    private static @Nullable String findViolation(RequestContext context, ConsumerGroupHeartbeatRequestData request) {
         int memberEpoch = request.memberEpoch();
         if (request.groupId().isBlank() || request.memberId().isBlank()) {
             return "GroupId and MemberId must not be blank";
@@ -64,6 +68,12 @@ final class ConsumerGroupApi {
         if ((request.instanceId() != null && request.instanceId().isBlank())
                 || (request.rackId() != null && request.rackId().isBlank())) {
             return "InstanceId and RackId must be null or not blank";
+        }
+        if (RequestLimits.hasOversizedString(
+                        Stream.of(request.memberId(), request.instanceId(), request.rackId(), context.clientId()))
+                || (request.subscribedTopicNames() != null
+                        && RequestLimits.hasOversizedString(request.subscribedTopicNames().stream()))) {
+            return "An ID or a topic name has more than " + RequestLimits.MAX_STRING_LENGTH + " characters";
         }
         if (memberEpoch < ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH) {
             return "MemberEpoch=" + memberEpoch + " is below -2";

@@ -43,7 +43,12 @@ final class CoordinatorFinder {
     }
 
     void findCoordinators(short version, FindCoordinatorRequestData request, Consumer<ApiMessage> callback) {
-        if (isGroupKey(request.keyType()) && controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME) == null) {
+        // Authorization removes denied keys, and a request without any must not create the topic.
+        boolean hasKey = version < FindCoordinatorRequest.MIN_BATCHED_VERSION
+                || !request.coordinatorKeys().isEmpty();
+        if (hasKey
+                && isGroupKey(request.keyType())
+                && controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME) == null) {
             creationWaiters.add(() -> callback.accept(createResponse(version, request)));
             if (creationWaiters.size() == 1) {
                 createOffsetsTopic();

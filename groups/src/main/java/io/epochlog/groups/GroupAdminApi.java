@@ -1,8 +1,15 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.TopicOffsets;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -16,6 +23,8 @@ import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 
 /** Serves the requests that list, describe and delete groups. Called on the state thread. */
 final class GroupAdminApi {
@@ -29,13 +38,16 @@ final class GroupAdminApi {
 
     /** The list is complete or an error: a partition that cannot answer makes the client retry. */
     void listGroups(ListGroupsRequestData request, Consumer<ApiMessage> callback) {
+        Predicate<String> states = createFilter(request.statesFilter());
+        Predicate<String> types = createFilter(request.typesFilter());
         Responses.<OffsetsPartition, ListGroupsResponseData>gatherResponses(
                 router.listLedPartitions(),
                 (partition, onResponse) -> partition.submitRequest(new PendingRequest<ListGroupsResponseData>(
                         (shard, reply) -> reply.complete(new ListGroupsResponseData()
-                                .setGroups(shard.getStateMachine()
-                                        .listGroups(
-                                                request.statesFilter(), request.typesFilter(), Shard.LATEST_STATE))),
+                                .setGroups(shard.listGroups().stream()
+                                        .filter(group ->
+                                                states.test(group.groupState()) && types.test(group.groupType()))
+                                        .toList())),
                         error -> new ListGroupsResponseData()
                                 .setErrorCode((error.is(Errors.NOT_COORDINATOR)
                                                 ? Errors.COORDINATOR_LOAD_IN_PROGRESS
@@ -53,30 +65,42 @@ final class GroupAdminApi {
 
     void describeGroups(RequestContext context, DescribeGroupsRequestData request, Consumer<ApiMessage> callback) {
         boolean hasErrorMessage = context.apiVersion() >= FIRST_DESCRIBE_ERROR_MESSAGE_VERSION;
+        ResponseBudget budget = new ResponseBudget(context.apiVersion());
         runPerGroup(
                 request.groups(),
-                (shard, groupId) -> {
-                    DescribeGroupsResponseData.DescribedGroup group = shard.getStateMachine()
-                            .describeGroups(context, List.of(groupId), Shard.LATEST_STATE)
-                            .getFirst();
+                (shard, groupId) -> budget.readWithinBudget(() -> {
+                    DescribeGroupsResponseData.DescribedGroup group = shard.callGroup(
+                            groupId,
+                            machine -> machine.getStateMachine()
+                                    .describeGroups(context, List.of(groupId), Shard.LATEST_STATE)
+                                    .getFirst());
+                    // KAFKA-21648: during a rebalance, members may already have released their last assignments.
+                    if (!group.groupState().equals(ClassicGroupState.STABLE.toString())) {
+                        group.members()
+                                .forEach(member -> member.setMemberAssignment(ClassicGroupMember.EMPTY_ASSIGNMENT));
+                    }
                     return group.setErrorMessage(
                             hasErrorMessage ? ConsumerGroupApi.limitLength(group.errorMessage()) : null);
-                },
+                }),
                 (groupId, error) -> new DescribeGroupsResponseData.DescribedGroup()
                         .setGroupId(groupId)
                         .setErrorCode(error.code()),
                 groups -> callback.accept(new DescribeGroupsResponseData().setGroups(groups)));
     }
 
-    void describeConsumerGroups(ConsumerGroupDescribeRequestData request, Consumer<ApiMessage> callback) {
+    void describeConsumerGroups(
+            RequestContext context, ConsumerGroupDescribeRequestData request, Consumer<ApiMessage> callback) {
+        ResponseBudget budget = new ResponseBudget(context.apiVersion());
         runPerGroup(
                 request.groupIds(),
-                (shard, groupId) -> {
-                    ConsumerGroupDescribeResponseData.DescribedGroup group = shard.getStateMachine()
-                            .consumerGroupDescribe(List.of(groupId), Shard.LATEST_STATE)
-                            .getFirst();
+                (shard, groupId) -> budget.readWithinBudget(() -> {
+                    ConsumerGroupDescribeResponseData.DescribedGroup group = shard.callGroup(
+                            groupId,
+                            machine -> machine.getStateMachine()
+                                    .consumerGroupDescribe(List.of(groupId), Shard.LATEST_STATE)
+                                    .getFirst());
                     return group.setErrorMessage(ConsumerGroupApi.limitLength(group.errorMessage()));
-                },
+                }),
                 (groupId, error) -> new ConsumerGroupDescribeResponseData.DescribedGroup()
                         .setGroupId(groupId)
                         .setErrorCode(error.code()),
@@ -86,14 +110,37 @@ final class GroupAdminApi {
     void deleteGroups(RequestContext context, DeleteGroupsRequestData request, Consumer<ApiMessage> callback) {
         runPerGroup(
                 request.groupsNames().stream().distinct().toList(),
-                (shard, groupId) -> shard.applyResult(shard.getStateMachine().deleteGroups(context, List.of(groupId)))
-                        .iterator()
-                        .next()
-                        .duplicate(),
+                (shard, groupId) -> deleteGroup(shard, context, groupId),
                 (groupId, error) ->
                         new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()),
                 results -> callback.accept(
                         new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results))));
+    }
+
+    private static DeletableGroupResult deleteGroup(Shard shard, RequestContext context, String groupId) {
+        DeletableGroupResult result = shard.callGroup(
+                groupId,
+                machine -> machine.applyResult(machine.getStateMachine().deleteGroups(context, List.of(groupId)))
+                        .iterator()
+                        .next()
+                        .duplicate());
+        if (result.errorCode() == Errors.NONE.code()) {
+            for (TopicOffsets topic : shard.getOffsets().listTopics(groupId)) {
+                List<Integer> indexes = topic.listOffsets().stream()
+                        .map(CommittedOffset::partitionIndex)
+                        .toList();
+                shard.getWriter().addOffsetChange(OffsetChange.createRemoval(groupId, topic.getTopicName(), indexes));
+            }
+            shard.getOffsets().removeGroupIfEmpty(groupId);
+        }
+        return result;
+    }
+
+    private static Predicate<String> createFilter(List<String> values) {
+        Set<String> normalizedValues = values.stream()
+                .map(value -> value.trim().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        return value -> normalizedValues.isEmpty() || normalizedValues.contains(value.toLowerCase(Locale.ROOT));
     }
 
     private <T> void runPerGroup(

@@ -46,9 +46,11 @@ public final class GroupCoordinator implements GroupService {
     }
 
     @Override
-    public void handleRequest(RequestContext context, ApiMessage request, Consumer<ApiMessage> callback) {
+    public void handleRequest(
+            RequestContext context, ApiMessage request, TopicFilter filter, Consumer<ApiMessage> callback) {
         switch (request) {
-            case ConsumerGroupHeartbeatRequestData data -> consumerGroups.handleHeartbeat(context, data, callback);
+            case ConsumerGroupHeartbeatRequestData data ->
+                consumerGroups.handleHeartbeat(context, data, filter, callback);
             case HeartbeatRequestData data -> classicGroups.handleHeartbeat(context, data, callback);
             case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, callback);
             case OffsetFetchRequestData data -> offsetFetches.fetchOffsets(context.apiVersion(), data, callback);
@@ -59,7 +61,7 @@ public final class GroupCoordinator implements GroupService {
             case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);
             case ListGroupsRequestData data -> admin.listGroups(data, callback);
             case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);
-            case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(data, callback);
+            case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(context, data, callback);
             case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, callback);
             default -> throw new IllegalArgumentException("apiKey=" + request.apiKey() + " is not a group API");
         }

@@ -9,6 +9,8 @@ record GroupMetrics(
         Metrics.Counter compactions,
         Metrics.Counter incompleteWrites,
         Metrics.Counter unexpectedErrors,
+        Metrics.Counter limitRefusals,
+        Metrics.Counter resets,
         Metrics.Histogram loadDuration) {
     static GroupMetrics createIn(Metrics metrics) {
         return new GroupMetrics(
@@ -20,6 +22,10 @@ record GroupMetrics(
                         "group_incomplete_writes_total", "Interrupted multi-batch writes skipped while loading."),
                 metrics.createCounter(
                         "group_unexpected_errors_total", "Group operations that threw an unexpected exception."),
+                metrics.createCounter(
+                        "group_limit_refusals_total", "Requests refused by a memory limit of the coordinator."),
+                metrics.createCounter(
+                        "group_resets_total", "Groups whose members were removed after an error or at a memory limit."),
                 metrics.createHistogram("group_load_seconds", "Time to load an offsets partition."));
     }
 }

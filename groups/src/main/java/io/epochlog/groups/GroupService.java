@@ -26,7 +26,7 @@ public interface GroupService {
 
     /**
      * Handles a decoded request, whose buffers the service may keep. The callback runs exactly once, with response data
-     * that is valid for the request's version.
+     * that is valid for the request's version. {@code filter} restricts what the client's regular expression matches.
      */
-    void handleRequest(RequestContext context, ApiMessage request, Consumer<ApiMessage> callback);
+    void handleRequest(RequestContext context, ApiMessage request, TopicFilter filter, Consumer<ApiMessage> callback);
 }

@@ -14,6 +14,8 @@ package io.epochlog.groups;
  * @param compactionMinBytes an offsets partition is compacted at this size plus twice the size of its live records
  * @param handOffIntervalMs the interval at which a busy thread passes work to the other thread
  * @param reloadBackoffMs the delay between a failed append or read and the next load
+ * @param maxOffsetBytes the heap for the groups and offsets of all offsets partitions of which a broker holds a replica
+ * @param maxMemberBytes the heap for the members of the groups that a broker coordinates
  */
 public record GroupSettings(
         int offsetsPartitionCount,
@@ -26,9 +28,11 @@ public record GroupSettings(
         int maxBatchBytes,
         int compactionMinBytes,
         int handOffIntervalMs,
-        int reloadBackoffMs) {
-    public static final GroupSettings DEFAULTS =
-            new GroupSettings(50, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100);
+        int reloadBackoffMs,
+        long maxOffsetBytes,
+        long maxMemberBytes) {
+    public static final GroupSettings DEFAULTS = new GroupSettings(
+            50, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 640L << 20, 384L << 20);
 
     /** Returns a copy with another layout of the offsets log. */
     public GroupSettings withOffsetsLog(int newPartitionCount, int newMaxBatchBytes, int newCompactionMinBytes) {
@@ -43,6 +47,8 @@ public record GroupSettings(
                 newMaxBatchBytes,
                 newCompactionMinBytes,
                 handOffIntervalMs,
-                reloadBackoffMs);
+                reloadBackoffMs,
+                maxOffsetBytes,
+                maxMemberBytes);
     }
 }

@@ -9,13 +9,20 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The thread that runs all shards of a broker, and what they share. The constructor and {@link #postTask} are for the
  * state thread, the getters of final fields for both, and the rest for the group thread.
  */
 final class GroupThread {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupThread.class);
+    private static final long REFUSAL_LOG_INTERVAL_MS = 10_000;
+
     private final EventLoop loop;
     private final GroupSettings settings;
     private final GroupMetrics metrics;
@@ -24,6 +31,9 @@ final class GroupThread {
     private final Mailbox outbox;
     private MetadataImage postedImage = MetadataImage.EMPTY;
 
+    private final MemberMemory memberMemory;
+    private final RegexMatcher regexMatcher;
+    private long nextRefusalLogMs;
     private final Set<Shard> shards = new LinkedHashSet<>();
     private @Nullable KafkaShardFactory factory;
     private @Nullable TopicCatalog topics;
@@ -35,6 +45,8 @@ final class GroupThread {
         this.controller = controller;
         this.inbox = new Mailbox(runtime.loop(), loop, settings.handOffIntervalMs());
         this.outbox = new Mailbox(loop, runtime.loop(), settings.handOffIntervalMs());
+        this.memberMemory = new MemberMemory(settings.maxMemberBytes());
+        this.regexMatcher = new RegexMatcher(loop);
         loop.execute(this::loadKafkaClasses);
         runtime.metrics()
                 .registerGaugeFamily(new GaugeFamily(
@@ -43,6 +55,22 @@ final class GroupThread {
                         List.of("group", "topic", "partition"),
                         loop,
                         sink -> shards.forEach(shard -> shard.collectOffsets(sink))));
+        runtime.metrics()
+                .registerGaugeFamily(new GaugeFamily(
+                        "group_memory_used_percent",
+                        "The use of group.members.max.bytes, and of the fullest offsets partition's share of group.offsets.max.bytes.",
+                        List.of("limit"),
+                        loop,
+                        sink -> {
+                            sink.addSample(memberMemory.getUsedPercent(), "members");
+                            sink.addSample(
+                                    shards.stream()
+                                            .mapToLong(shard ->
+                                                    shard.getOffsetMemory().getUsedPercent())
+                                            .max()
+                                            .orElse(0),
+                                    "offsets");
+                        }));
     }
 
     /** Runs {@code task} on the group thread, where it sees the topics of the current image. */
@@ -80,6 +108,24 @@ final class GroupThread {
         return Objects.requireNonNull(topics);
     }
 
+    MemberMemory getMemberMemory() {
+        return memberMemory;
+    }
+
+    RegexMatcher getRegexMatcher() {
+        return regexMatcher;
+    }
+
+    /** Counts and logs a refusal at a memory limit, since most responses have no field for {@code message}. */
+    ApiException recordRefusal(Errors error, String message) {
+        metrics.limitRefusals().increment();
+        if (loop.getMonotonicMs() >= nextRefusalLogMs) {
+            nextRefusalLogMs = loop.getMonotonicMs() + REFUSAL_LOG_INTERVAL_MS;
+            LOG.warn("Refusing a request with {}: {}", error, message);
+        }
+        return error.exception(message);
+    }
+
     void addShard(Shard shard) {
         shards.add(shard);
     }
@@ -93,7 +139,7 @@ final class GroupThread {
         topics = new TopicCatalog(MetadataImage.EMPTY);
         factory = new KafkaShardFactory(
                 loop, settings, (topicId, index) -> getTopics().findPreferredLeader(topicId, index));
-        factory.createShard(0, new ShardScheduler(loop, _ -> {}));
+        factory.createShard(new ShardScheduler(loop, _ -> {}));
     }
 
     private void updateTopics(TopicCatalog nextTopics) {

@@ -12,6 +12,8 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -26,6 +28,9 @@ import org.apache.kafka.timeline.SnapshotRegistry;
 final class KafkaShardFactory {
     /** The server-side assignors of KIP-848 groups; the first is the default. */
     static final List<String> ASSIGNOR_NAMES = List.of(ColocatedAssignor.NAME, "uniform", "range");
+
+    private static final LogContext LOG_CONTEXT = new LogContext();
+    private static final TopicPartition METRICS_PARTITION = new TopicPartition(Topic.OFFSETS_TOPIC_NAME, 0);
 
     private final Time time;
     private final GroupCoordinatorConfig config;
@@ -51,6 +56,22 @@ final class KafkaShardFactory {
         }
     }
 
+    /** Kafka's only use of it is to resolve regular expressions, which {@link RegexSubscriptions} does instead. */
+    private static final class DisabledExecutor implements CoordinatorExecutor<CoordinatorRecord> {
+        @Override
+        public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
+            return false;
+        }
+
+        @Override
+        public boolean isScheduled(String key) {
+            return true;
+        }
+
+        @Override
+        public void cancel(String key) {}
+    }
+
     KafkaShardFactory(EventLoop loop, GroupSettings settings, ColocatedAssignor.BrokerLocator locator) {
         time = new SteadyTime(loop, loop.getWallClockMs() - loop.getMonotonicMs());
         Map<String, Object> properties = new HashMap<>();
@@ -73,17 +94,16 @@ final class KafkaShardFactory {
     }
 
     /** The shard's snapshot registry stays empty: replies wait for the commit, and a failure discards the shard. */
-    GroupCoordinatorShard createShard(int partitionIndex, ShardScheduler scheduler) {
-        LogContext logContext = new LogContext("[offsets partition " + partitionIndex + "] ");
+    GroupCoordinatorShard createShard(ShardScheduler scheduler) {
         return new GroupCoordinatorShard.Builder(config, groupConfigs)
                 .withAuthorizerPlugin(Optional.empty())
-                .withLogContext(logContext)
-                .withSnapshotRegistry(new SnapshotRegistry(logContext))
+                .withLogContext(LOG_CONTEXT)
+                .withSnapshotRegistry(new SnapshotRegistry(LOG_CONTEXT))
                 .withTime(time)
                 .withTimer(scheduler)
-                .withExecutor(scheduler)
+                .withExecutor(new DisabledExecutor())
                 .withCoordinatorMetrics(unexportedMetrics)
-                .withTopicPartition(new TopicPartition(Topic.OFFSETS_TOPIC_NAME, partitionIndex))
+                .withTopicPartition(METRICS_PARTITION)
                 .build();
     }
 }

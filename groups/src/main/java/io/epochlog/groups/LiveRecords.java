@@ -1,11 +1,13 @@
 package io.epochlog.groups;
 
-import io.epochlog.runtime.GaugeFamily;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentKey;
@@ -16,24 +18,23 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressi
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMemberKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest appended record of each key of one offsets partition. Confined to the group thread.
+ * The latest appended record of each key of one offsets partition, except for offsets. Confined to the group thread.
  *
  * <p>What a record removes depends on that record alone. Any suffix of the log that holds each live record therefore
  * yields the same result, in whatever order compaction copied them. Kafka's state machine does depend on order, so it is
  * loaded from {@link #listEntries}, never from the log directly.
  */
 final class LiveRecords {
-    private final Map<String, Map<Kind, Map<ApiMessage, Entry>>> groups = new LinkedHashMap<>();
+    private final Map<String, GroupRecords> groups = new LinkedHashMap<>();
     private long sizeBytes;
 
     /**
      * The record types in replay order. The assignment epoch follows the members, since Kafka otherwise scans all members
-     * for each one. Offsets come last, since they create a group that does not exist.
+     * for each one.
      */
     private enum Kind {
         CLASSIC_GROUP,
@@ -43,11 +44,15 @@ final class LiveRecords {
         REGULAR_EXPRESSION,
         CURRENT_ASSIGNMENT,
         TARGET_ASSIGNMENT,
-        ASSIGNMENT_EPOCH,
-        OFFSET
+        ASSIGNMENT_EPOCH
     }
 
     private record Location(String groupId, Kind kind) {}
+
+    private static final class GroupRecords {
+        private final Map<Kind, Map<ApiMessage, Entry>> entriesByKind = new EnumMap<>(Kind.class);
+        private long heapBytes;
+    }
 
     /** A record that was live when it was listed. */
     static final class Entry {
@@ -72,88 +77,107 @@ final class LiveRecords {
     void applyRecord(CoordinatorRecord record, int recordSizeBytes) {
         Location location = locateKey(record.key());
         Kind kind = location.kind();
-        Map<Kind, Map<ApiMessage, Entry>> group =
-                groups.computeIfAbsent(location.groupId(), _ -> new EnumMap<>(Kind.class));
+        GroupRecords group = groups.computeIfAbsent(location.groupId(), _ -> new GroupRecords());
         // A group is either classic or KIP-848, and Kafka does not always write tombstones when it changes the type.
         if (kind == Kind.CLASSIC_GROUP) {
             for (Kind otherKind : Kind.values()) {
-                if (otherKind != Kind.OFFSET) {
-                    removeEntries(group, otherKind);
-                }
+                removeEntries(group, otherKind);
             }
-        } else if (kind != Kind.OFFSET && record.value() != null) {
+        } else if (record.value() != null) {
             removeEntries(group, Kind.CLASSIC_GROUP);
         }
-        Map<ApiMessage, Entry> entries = group.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+        Map<ApiMessage, Entry> entries = group.entriesByKind.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
         if (record.value() == null) {
-            supersedeEntry(entries.remove(record.key()));
+            supersedeEntry(group, entries.remove(record.key()));
         } else {
             sizeBytes += recordSizeBytes;
-            supersedeEntry(entries.put(record.key(), new Entry(record, recordSizeBytes)));
+            group.heapBytes += MemberMemory.estimateRecordBytes(record, recordSizeBytes);
+            supersedeEntry(group, entries.put(record.key(), new Entry(record, recordSizeBytes)));
         }
         if (entries.isEmpty()) {
-            group.remove(kind);
+            group.entriesByKind.remove(kind);
         }
-        if (group.isEmpty()) {
+        if (group.entriesByKind.isEmpty()) {
             groups.remove(location.groupId());
         }
     }
 
     /** Returns all live records in replay order. */
     List<Entry> listEntries() {
+        return groups.keySet().stream()
+                .flatMap(groupId -> listEntries(groupId).stream())
+                .toList();
+    }
+
+    List<Entry> listEntries(String groupId) {
         List<Entry> result = new ArrayList<>();
-        groups.values().forEach(group -> group.values().forEach(entries -> result.addAll(entries.values())));
+        GroupRecords group = groups.get(groupId);
+        if (group != null) {
+            group.entriesByKind.values().forEach(entries -> result.addAll(entries.values()));
+        }
         return result;
     }
 
-    /** Adds each committed offset with the labels group, topic and partition. */
-    void collectOffsets(GaugeFamily.Sink sink) {
-        for (Map<Kind, Map<ApiMessage, Entry>> group : groups.values()) {
-            for (Entry entry : group.getOrDefault(Kind.OFFSET, Map.of()).values()) {
-                if (entry.record.key() instanceof OffsetCommitKey key
-                        && entry.record.value().message() instanceof OffsetCommitValue value) {
-                    sink.addSample(value.offset(), key.group(), key.topic(), Integer.toString(key.partition()));
-                }
-            }
-        }
+    Set<String> getGroupIds() {
+        return Collections.unmodifiableSet(groups.keySet());
     }
 
     long getSizeBytes() {
         return sizeBytes;
     }
 
-    /** Returns the member count of a KIP-848 group, and 0 for any other group. */
-    int getConsumerMemberCount(String groupId) {
-        return countEntries(groupId, Kind.MEMBER);
+    /** Estimates the heap that the group's records take here and in Kafka's state machine. */
+    long getHeapBytes(String groupId) {
+        GroupRecords group = groups.get(groupId);
+        return group == null ? 0 : group.heapBytes;
     }
 
-    boolean isEmptyConsumerGroup(String groupId) {
-        return countEntries(groupId, Kind.GROUP_EPOCH) > 0 && getConsumerMemberCount(groupId) == 0;
+    @Nullable
+    Entry findClassicEntry(String groupId) {
+        return getEntries(groupId, Kind.CLASSIC_GROUP).stream().findFirst().orElse(null);
     }
 
-    private int countEntries(String groupId, Kind kind) {
-        Map<Kind, Map<ApiMessage, Entry>> group = groups.get(groupId);
-        Map<ApiMessage, Entry> entries = group == null ? null : group.get(kind);
-        return entries == null ? 0 : entries.size();
+    @Nullable
+    GroupMetadataValue findClassicGroup(String groupId) {
+        Entry entry = findClassicEntry(groupId);
+        return entry == null ? null : (GroupMetadataValue) entry.record.value().message();
     }
 
-    private void removeEntries(Map<Kind, Map<ApiMessage, Entry>> group, Kind kind) {
-        Map<ApiMessage, Entry> entries = group.remove(kind);
+    boolean isConsumerGroup(String groupId) {
+        return groups.containsKey(groupId) && findClassicEntry(groupId) == null;
+    }
+
+    boolean hasMembers(String groupId) {
+        GroupMetadataValue classicGroup = findClassicGroup(groupId);
+        return classicGroup == null
+                ? !getEntries(groupId, Kind.MEMBER).isEmpty()
+                : !classicGroup.members().isEmpty();
+    }
+
+    private Collection<Entry> getEntries(String groupId, Kind kind) {
+        GroupRecords group = groups.get(groupId);
+        return group == null
+                ? List.of()
+                : group.entriesByKind.getOrDefault(kind, Map.of()).values();
+    }
+
+    private void removeEntries(GroupRecords group, Kind kind) {
+        Map<ApiMessage, Entry> entries = group.entriesByKind.remove(kind);
         if (entries != null) {
-            entries.values().forEach(this::supersedeEntry);
+            entries.values().forEach(entry -> supersedeEntry(group, entry));
         }
     }
 
-    private void supersedeEntry(@Nullable Entry entry) {
+    private void supersedeEntry(GroupRecords group, @Nullable Entry entry) {
         if (entry != null) {
             entry.superseded = true;
             sizeBytes -= entry.sizeBytes;
+            group.heapBytes -= MemberMemory.estimateRecordBytes(entry.record, entry.sizeBytes);
         }
     }
 
     private static Location locateKey(ApiMessage message) {
         return switch (message) {
-            case OffsetCommitKey key -> new Location(key.group(), Kind.OFFSET);
             case GroupMetadataKey key -> new Location(key.group(), Kind.CLASSIC_GROUP);
             case ConsumerGroupMetadataKey key -> new Location(key.groupId(), Kind.GROUP_EPOCH);
             case ConsumerGroupPartitionMetadataKey key -> new Location(key.groupId(), Kind.SUBSCRIPTION_METADATA);

@@ -1,6 +1,8 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.OffsetChange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
@@ -18,6 +20,8 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.jspecify.annotations.Nullable;
 
 /** Serves OffsetCommit and OffsetDelete. Called on the state thread; the static methods run on the group thread. */
@@ -86,21 +90,47 @@ final class OffsetCommitApi {
             }
         }
         if (!validRequest.topics().isEmpty()) {
-            response.merge(shard.applyResult(shard.getStateMachine().commitOffset(context, validRequest)));
+            response.merge(storeOffsets(shard, context, validRequest));
         }
         return response.build().data();
     }
 
+    /** Kafka checks the member and builds the records, which go to the offset store instead of its state machine. */
+    private static OffsetCommitResponseData storeOffsets(
+            Shard shard, RequestContext context, OffsetCommitRequestData request) {
+        // Entries that repeat a topic become one change, whose growth can then be computed.
+        request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
+        CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result = shard.callGroup(
+                request.groupId(), machine -> machine.getStateMachine().commitOffset(context, request));
+        List<OffsetChange> commits = new ArrayList<>();
+        result.records().forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
+        shard.getOffsetMemory().checkGroupCreation(request.groupId(), Errors.INVALID_COMMIT_OFFSET_SIZE);
+        shard.getOffsetMemory().checkCommits(commits);
+        commits.forEach(shard.getWriter()::addOffsetChange);
+        return result.response();
+    }
+
     private static OffsetDeleteResponseData runDelete(
             Shard shard, RequestContext context, OffsetDeleteRequestData request) {
-        OffsetDeleteResponseData response =
-                shard.applyResult(shard.getStateMachine().deleteOffsets(context, request));
+        OffsetDeleteResponseData response = shard.callGroup(
+                request.groupId(),
+                machine -> machine.getStateMachine()
+                        .deleteOffsets(context, request)
+                        .response());
         for (OffsetDeleteResponseTopic responseTopic : response.topics()) {
             TopicMetadata topic = shard.getTopics().findTopic(Uuid.ZERO_UUID, responseTopic.name());
+            List<Integer> removedIndexes = new ArrayList<>();
             for (OffsetDeleteResponsePartition partition : responseTopic.partitions()) {
                 if (!hasPartition(topic, partition.partitionIndex())) {
                     partition.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+                } else if (partition.errorCode() == Errors.NONE.code()) {
+                    removedIndexes.add(partition.partitionIndex());
                 }
+            }
+            if (shard.getOffsets().findTopic(request.groupId(), responseTopic.name()) != null) {
+                shard.getWriter()
+                        .addOffsetChange(
+                                OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
             }
         }
         return response;

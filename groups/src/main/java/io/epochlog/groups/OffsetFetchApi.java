@@ -1,10 +1,17 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -16,6 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
+import org.apache.kafka.coordinator.group.Group;
 
 /** Serves OffsetFetch. Confined to the state thread; the static methods run on the group thread. */
 final class OffsetFetchApi {
@@ -35,9 +43,10 @@ final class OffsetFetchApi {
     void fetchOffsets(short version, OffsetFetchRequestData request, Consumer<ApiMessage> callback) {
         List<OffsetFetchRequestGroup> groups =
                 version >= OffsetFetchRequest.BATCH_MIN_VERSION ? request.groups() : List.of(convertToGroup(request));
+        ResponseBudget budget = new ResponseBudget(OffsetFetchRequest.BATCH_MIN_VERSION);
         Runnable fetch = () -> Responses.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>gatherResponses(
                 groups,
-                (group, onResponse) -> fetchGroup(version, group, onResponse),
+                (group, onResponse) -> fetchGroup(version, group, budget, onResponse),
                 responses -> callback.accept(new OffsetFetchResponse.Builder(responses)
                         .build(version)
                         .data()));
@@ -64,10 +73,13 @@ final class OffsetFetchApi {
         });
     }
 
-    private void fetchGroup(short version, OffsetFetchRequestGroup group, Consumer<OffsetFetchResponseGroup> callback) {
+    private void fetchGroup(
+            short version,
+            OffsetFetchRequestGroup group,
+            ResponseBudget budget,
+            Consumer<OffsetFetchResponseGroup> callback) {
         PendingRequest<OffsetFetchResponseGroup> pending = new PendingRequest<>(
-                (shard, reply) -> reply.complete(
-                        group.topics() == null ? readAllOffsets(shard, group) : readOffsets(shard, version, group)),
+                (shard, reply) -> reply.complete(budget.readWithinBudget(() -> readOffsets(shard, version, group))),
                 error -> OffsetFetchResponse.groupError(group, error.error(), version),
                 callback);
         router.submitRequest(group.groupId(), pending.requireConfirmation());
@@ -86,51 +98,81 @@ final class OffsetFetchApi {
                                         .toList());
     }
 
-    /** R12: reads by the current topic ID, for which Kafka omits the offsets of an earlier topic with the same name. */
-    private static OffsetFetchResponseGroup readOffsets(Shard shard, short version, OffsetFetchRequestGroup group) {
-        List<OffsetFetchRequestTopics> knownTopics = new ArrayList<>();
-        List<OffsetFetchResponseTopics> unknownTopics = new ArrayList<>();
-        for (OffsetFetchRequestTopics requested : group.topics()) {
-            TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
-            if (topic == null) {
-                unknownTopics.add(describeUnknownTopic(version, requested));
-            } else {
-                knownTopics.add(new OffsetFetchRequestTopics()
-                        .setTopicId(topic.id())
-                        .setName(topic.name())
-                        .setPartitionIndexes(requested.partitionIndexes()));
+    private static OffsetFetchResponseGroup readOffsets(Shard shard, short version, OffsetFetchRequestGroup request) {
+        shard.updateGroup(request.groupId(), machine -> {
+            Group group = machine.findGroup();
+            if (group != null) {
+                group.validateOffsetFetch(request.memberId(), request.memberEpoch(), Shard.LATEST_STATE);
             }
+        });
+        OffsetFetchResponseGroup response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
+        if (request.topics() == null) {
+            for (TopicOffsets topic : shard.getOffsets().listTopics(request.groupId())) {
+                if (shard.getTopics().topicMetadata(topic.getTopicId()).isPresent()) {
+                    response.topics()
+                            .add(new OffsetFetchResponseTopics()
+                                    .setName(topic.getTopicName())
+                                    .setTopicId(topic.getTopicId())
+                                    .setPartitions(topic.listOffsets().stream()
+                                            .map(OffsetFetchApi::describeOffset)
+                                            .toList()));
+                }
+            }
+        } else {
+            Map<Uuid, Set<Integer>> answeredIndexes = new HashMap<>();
+            request.topics()
+                    .forEach(topic -> response.topics()
+                            .add(readTopic(shard, version, request.groupId(), topic, answeredIndexes)));
         }
-        OffsetFetchRequestGroup resolvedGroup = new OffsetFetchRequestGroup()
-                .setGroupId(group.groupId())
-                .setMemberId(group.memberId())
-                .setMemberEpoch(group.memberEpoch())
-                .setTopics(knownTopics);
-        OffsetFetchResponseGroup response = shard.getStateMachine().fetchOffsets(resolvedGroup, Shard.LATEST_STATE);
-        response.topics().addAll(unknownTopics);
         return response;
     }
 
-    /** A shard removes the offsets of a deleted topic before any operation sees the deletion, so all others are current. */
-    private static OffsetFetchResponseGroup readAllOffsets(Shard shard, OffsetFetchRequestGroup group) {
-        OffsetFetchResponseGroup response = shard.getStateMachine().fetchOffsets(group, Shard.LATEST_STATE);
-        for (OffsetFetchResponseTopics topic : response.topics()) {
-            shard.getTopics().topicMetadata(topic.name()).ifPresent(metadata -> topic.setTopicId(metadata.id()));
+    /**
+     * R12: omits the offsets of an earlier topic with the same name. A partition that the request repeats is answered once,
+     * since its metadata can be a thousand times larger than its index.
+     */
+    private static OffsetFetchResponseTopics readTopic(
+            Shard shard,
+            short version,
+            String groupId,
+            OffsetFetchRequestTopics requested,
+            Map<Uuid, Set<Integer>> answeredIndexes) {
+        TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
+        if (topic == null) {
+            Errors error = version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION ? Errors.UNKNOWN_TOPIC_ID : Errors.NONE;
+            return new OffsetFetchResponseTopics()
+                    .setTopicId(requested.topicId())
+                    .setName(requested.name())
+                    .setPartitions(requested.partitionIndexes().stream()
+                            .map(index -> describeAbsentOffset(index).setErrorCode(error.code()))
+                            .toList());
         }
-        return response;
-    }
-
-    private static OffsetFetchResponseTopics describeUnknownTopic(short version, OffsetFetchRequestTopics topic) {
-        Errors error = version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION ? Errors.UNKNOWN_TOPIC_ID : Errors.NONE;
+        List<Integer> indexes = requested.partitionIndexes().stream()
+                .filter(answeredIndexes.computeIfAbsent(topic.id(), _ -> new HashSet<>())::add)
+                .toList();
+        TopicOffsets stored = shard.getOffsets().findTopic(groupId, topic.name());
+        Map<Integer, CommittedOffset> offsets =
+                stored != null && stored.getTopicId().equals(topic.id()) ? stored.findOffsets(indexes) : Map.of();
         return new OffsetFetchResponseTopics()
-                .setTopicId(topic.topicId())
+                .setTopicId(topic.id())
                 .setName(topic.name())
-                .setPartitions(topic.partitionIndexes().stream()
-                        .map(partitionIndex -> new OffsetFetchResponsePartitions()
-                                .setPartitionIndex(partitionIndex)
-                                .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET)
-                                .setMetadata(OffsetFetchResponse.NO_METADATA)
-                                .setErrorCode(error.code()))
+                .setPartitions(indexes.stream()
+                        .map(index -> offsets.containsKey(index)
+                                ? describeOffset(offsets.get(index))
+                                : describeAbsentOffset(index))
                         .toList());
+    }
+
+    private static OffsetFetchResponsePartitions describeOffset(CommittedOffset entry) {
+        return new OffsetFetchResponsePartitions()
+                .setPartitionIndex(entry.partitionIndex())
+                .setCommittedOffset(entry.offset())
+                .setCommittedLeaderEpoch(entry.leaderEpoch())
+                .setMetadata(entry.metadata());
+    }
+
+    private static OffsetFetchResponsePartitions describeAbsentOffset(int partitionIndex) {
+        return describeOffset(new CommittedOffset(
+                partitionIndex, OffsetFetchResponse.INVALID_OFFSET, -1, OffsetFetchResponse.NO_METADATA));
     }
 }

@@ -1,21 +1,25 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.Metrics;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of the offsets log. A <i>write</i> is a sequence of Kafka coordinator records that takes effect as a whole
+ * The format of the offsets log. A <i>write</i> is a sequence of coordinator records that takes effect as a whole
  * or not at all. Its bytes are split over one or more batches, so neither a write nor a record has a size limit.
  *
  * <p>Each batch holds one log record, whose value is: magic (4 bytes), version (1), flags (1), a part of the payload.
@@ -34,8 +38,10 @@ final class OffsetsLogFormat {
 
     /** Adds {@code record} to a write's payload, and returns its size in bytes. */
     static int encodeRecord(CoordinatorRecord record, ByteArrayOutputStream payload) {
-        byte[] key = SERDE.serializeKey(record);
-        byte[] value = SERDE.serializeValue(record);
+        return encodeFields(SERDE.serializeKey(record), SERDE.serializeValue(record), payload);
+    }
+
+    static int encodeFields(byte[] key, byte @Nullable [] value, ByteArrayOutputStream payload) {
         ByteBuffer bytes = ByteBuffer.allocate(2 * Integer.BYTES + key.length + (value == null ? 0 : value.length));
         bytes.putInt(key.length).put(key);
         if (value == null) {
@@ -66,12 +72,17 @@ final class OffsetsLogFormat {
     /** Reassembles writes from consecutive batches, and passes on the records of the complete ones. */
     static final class Decoder {
         private final ObjIntConsumer<CoordinatorRecord> recordSink;
+        private final Consumer<OffsetChange> offsetSink;
         private final Metrics.Counter incompleteWrites;
         private @Nullable ByteArrayOutputStream payload;
 
-        /** {@code recordSink} gets each record with its size in bytes. */
-        Decoder(ObjIntConsumer<CoordinatorRecord> recordSink, Metrics.Counter incompleteWrites) {
+        /** {@code recordSink} gets each record other than an offset, with its size in bytes. */
+        Decoder(
+                ObjIntConsumer<CoordinatorRecord> recordSink,
+                Consumer<OffsetChange> offsetSink,
+                Metrics.Counter incompleteWrites) {
             this.recordSink = recordSink;
+            this.offsetSink = offsetSink;
             this.incompleteWrites = incompleteWrites;
         }
 
@@ -113,12 +124,23 @@ final class OffsetsLogFormat {
         }
 
         private void decodeRecords(ByteBuffer bytes) {
+            List<OffsetChange> changes = new ArrayList<>();
             while (bytes.hasRemaining()) {
                 int startPosition = bytes.position();
                 ByteBuffer key = readField(bytes);
                 ByteBuffer value = readField(bytes);
-                recordSink.accept(SERDE.deserialize(key, value), bytes.position() - startPosition);
+                if (OffsetRecords.isChangeKey(Objects.requireNonNull(key))) {
+                    changes.add(OffsetRecords.decodeChange(key, Objects.requireNonNull(value)));
+                    continue;
+                }
+                CoordinatorRecord record = SERDE.deserialize(key, value);
+                if (record.key() instanceof OffsetCommitKey) {
+                    OffsetRecords.addKafkaRecord(record, changes);
+                } else {
+                    recordSink.accept(record, bytes.position() - startPosition);
+                }
             }
+            changes.forEach(offsetSink);
         }
 
         private static @Nullable ByteBuffer readField(ByteBuffer bytes) {

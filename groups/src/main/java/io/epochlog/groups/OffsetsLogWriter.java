@@ -1,12 +1,16 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.OffsetStore;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.PacedTask;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -23,26 +27,39 @@ final class OffsetsLogWriter {
     private final GroupMetrics metrics;
     private final ShardLog log;
     private final LiveRecords liveRecords;
+    private final OffsetStore offsets;
+    private final GroupThread thread;
+    private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
     private final PacedTask writeTask;
     private ByteArrayOutputStream nextPayload = new ByteArrayOutputStream();
     private List<Runnable> nextWriteActions = new ArrayList<>();
     private @Nullable List<Runnable> inFlightActions;
     private @Nullable Compaction compaction;
     private long logSizeBytes;
+    private long compactedSizeBytes;
     private boolean closed;
 
     private static final class Compaction {
         private final Iterator<LiveRecords.Entry> remainingEntries;
+        private final OffsetStore.Cursor remainingOffsets;
         private final long obsoleteSizeBytes;
         private long startOffset = Long.MAX_VALUE;
+        private long copiedBytes;
 
-        private Compaction(Iterator<LiveRecords.Entry> remainingEntries, long obsoleteSizeBytes) {
+        private Compaction(
+                Iterator<LiveRecords.Entry> remainingEntries,
+                OffsetStore.Cursor remainingOffsets,
+                long obsoleteSizeBytes) {
+            this.remainingOffsets = remainingOffsets;
             this.remainingEntries = remainingEntries;
             this.obsoleteSizeBytes = obsoleteSizeBytes;
         }
     }
 
-    OffsetsLogWriter(GroupThread thread, ShardLog log, LiveRecords liveRecords, long logSizeBytes) {
+    OffsetsLogWriter(
+            GroupThread thread, ShardLog log, LiveRecords liveRecords, OffsetStore offsets, long logSizeBytes) {
+        this.thread = thread;
+        this.offsets = offsets;
         this.loop = thread.getLoop();
         this.settings = thread.getSettings();
         this.metrics = thread.getMetrics();
@@ -52,9 +69,31 @@ final class OffsetsLogWriter {
         this.writeTask = new PacedTask(loop, 0, this::startWrite);
     }
 
-    /** Adds a record to the next write. Records that one task of the loop adds are committed atomically. */
-    void addRecord(CoordinatorRecord record) {
-        liveRecords.applyRecord(record, OffsetsLogFormat.encodeRecord(record, nextPayload));
+    /**
+     * Adds records to the next write, or none if one cannot be encoded. Records that one task of the loop adds are committed
+     * atomically.
+     */
+    void addRecords(List<CoordinatorRecord> records) {
+        ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+        int[] sizes = records.stream()
+                .mapToInt(record -> OffsetsLogFormat.encodeRecord(record, encoded))
+                .toArray();
+        for (int index = 0; index < sizes.length; index++) {
+            liveRecords.applyRecord(records.get(index), sizes[index]);
+        }
+        nextPayload.writeBytes(encoded.toByteArray());
+        writeTask.requestRun();
+    }
+
+    void addOffsetChange(OffsetChange change) {
+        encodeOffsets(change);
+        offsets.applyChange(change);
+        writeTask.requestRun();
+    }
+
+    /** Logs a live record that was modified in place, once per write however often it changes. */
+    void rewriteEntry(LiveRecords.Entry entry) {
+        modifiedEntries.add(entry);
         writeTask.requestRun();
     }
 
@@ -63,7 +102,7 @@ final class OffsetsLogWriter {
         if (closed) {
             return;
         }
-        if (nextPayload.size() > 0) {
+        if (hasUnwrittenRecords()) {
             nextWriteActions.add(action);
         } else if (inFlightActions != null) {
             inFlightActions.add(action);
@@ -76,15 +115,41 @@ final class OffsetsLogWriter {
         closed = true;
     }
 
+    private boolean hasUnwrittenRecords() {
+        return nextPayload.size() > 0 || !modifiedEntries.isEmpty();
+    }
+
+    private void encodeOffsets(OffsetChange change) {
+        if (!change.offsets().isEmpty()) {
+            OffsetRecords.encodeChange(
+                    change, thread.getTopics().getFeatureVersion(), loop.getWallClockMs(), nextPayload);
+        }
+    }
+
+    private void encodeIfLive(LiveRecords.Entry entry) {
+        if (!entry.isSuperseded()) {
+            OffsetsLogFormat.encodeRecord(entry.getRecord(), nextPayload);
+        }
+    }
+
+    /** The size of the last copy counts too, so that a low estimate cannot make compactions follow each other. */
+    private boolean isCompactionDue() {
+        long liveBytes = liveRecords.getSizeBytes()
+                + OffsetRecords.estimateLogBytes(offsets, thread.getTopics().getFeatureVersion());
+        return logSizeBytes >= settings.compactionMinBytes() + 2 * Math.max(liveBytes, compactedSizeBytes);
+    }
+
     private void startWrite() {
-        if (closed || inFlightActions != null || (nextPayload.size() == 0 && compaction == null)) {
+        if (closed || inFlightActions != null || (!hasUnwrittenRecords() && compaction == null)) {
             return;
         }
-        if (compaction == null && logSizeBytes >= settings.compactionMinBytes() + 2 * liveRecords.getSizeBytes()) {
-            compaction = new Compaction(liveRecords.listEntries().iterator(), logSizeBytes);
+        modifiedEntries.forEach(this::encodeIfLive);
+        modifiedEntries.clear();
+        if (compaction == null && isCompactionDue()) {
+            compaction = new Compaction(liveRecords.listEntries().iterator(), offsets.createCursor(), logSizeBytes);
         }
         if (compaction != null) {
-            copyLiveRecords(compaction.remainingEntries);
+            copyLiveRecords(compaction);
         }
         List<ByteBuffer> batches = OffsetsLogFormat.encodeBatches(
                 nextPayload.toByteArray(), settings.maxBatchBytes(), loop.getWallClockMs());
@@ -100,14 +165,16 @@ final class OffsetsLogWriter {
      * Copies at least as many bytes as the write has new ones, so that compaction outpaces any load. A superseded entry is
      * skipped: its successor is in a write of this compaction.
      */
-    private void copyLiveRecords(Iterator<LiveRecords.Entry> entries) {
-        long targetSizeBytes = Math.max(settings.maxBatchBytes() / 2, 2L * nextPayload.size());
-        while (entries.hasNext() && nextPayload.size() <= targetSizeBytes) {
-            LiveRecords.Entry entry = entries.next();
-            if (!entry.isSuperseded()) {
-                OffsetsLogFormat.encodeRecord(entry.getRecord(), nextPayload);
-            }
+    private void copyLiveRecords(Compaction running) {
+        int newBytes = nextPayload.size();
+        long targetSizeBytes = Math.max(settings.maxBatchBytes() / 2, 2L * newBytes);
+        while (running.remainingEntries.hasNext() && nextPayload.size() <= targetSizeBytes) {
+            encodeIfLive(running.remainingEntries.next());
         }
+        while (running.remainingOffsets.hasNextBlock() && nextPayload.size() <= targetSizeBytes) {
+            encodeOffsets(running.remainingOffsets.readNextBlock());
+        }
+        running.copiedBytes += nextPayload.size() - newBytes;
     }
 
     private void finishWrite(long baseOffset, List<Runnable> actions) {
@@ -118,7 +185,8 @@ final class OffsetsLogWriter {
         actions.forEach(Runnable::run);
         if (compaction != null) {
             compaction.startOffset = Math.min(compaction.startOffset, baseOffset);
-            if (!compaction.remainingEntries.hasNext()) {
+            if (!compaction.remainingEntries.hasNext() && !compaction.remainingOffsets.hasNextBlock()) {
+                compactedSizeBytes = compaction.copiedBytes;
                 log.advanceLogStart(compaction.startOffset);
                 logSizeBytes -= compaction.obsoleteSizeBytes;
                 compaction = null;

@@ -1,25 +1,28 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetStore;
 import io.epochlog.runtime.GaugeFamily;
+import io.epochlog.runtime.Timer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
-import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
-import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.timeline.SnapshotRegistry;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,16 +37,17 @@ final class Shard {
     static final long LATEST_STATE = SnapshotRegistry.LATEST_EPOCH;
 
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+    private static final long EXPIRY_INTERVAL_MS = 600_000;
 
     private final GroupThread thread;
-    private final ShardLog log;
     private final LiveRecords liveRecords;
+    private final OffsetStore offsets;
+    private final OffsetMemory offsetMemory;
     private final OffsetsLogWriter writer;
-    private final ShardScheduler scheduler;
-    private final GroupCoordinatorShard stateMachine;
-    private final HeartbeatIntervals heartbeatIntervals;
+    private final ActiveGroups activeGroups;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
+    private @Nullable Timer expiryTimer;
     private boolean closed;
 
     /** A request's work on the group thread. It completes {@code reply}, now or in a later operation, or throws. */
@@ -51,43 +55,36 @@ final class Shard {
         void run(Shard shard, CompletableFuture<T> reply);
     }
 
-    Shard(GroupThread thread, int partitionIndex, ShardLog log, LiveRecords liveRecords, long logSizeBytes) {
+    Shard(
+            GroupThread thread,
+            int partitionIndex,
+            ShardLog log,
+            LiveRecords liveRecords,
+            OffsetStore offsets,
+            long logSizeBytes) {
         this.thread = thread;
-        this.log = log;
         this.liveRecords = liveRecords;
-        this.writer = new OffsetsLogWriter(thread, log, liveRecords, logSizeBytes);
-        this.scheduler = new ShardScheduler(thread.getLoop(), timeout -> runBackgroundTask(timeout::generateRecords));
-        this.stateMachine = thread.getFactory().createShard(partitionIndex, scheduler);
-        this.heartbeatIntervals = new HeartbeatIntervals(thread.getSettings().consumerHeartbeatIntervalMs());
+        this.offsets = offsets;
+        this.offsetMemory = new OffsetMemory(thread, partitionIndex, liveRecords, offsets);
+        this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, logSizeBytes);
+        this.activeGroups = new ActiveGroups(thread, this);
     }
 
-    /** Replays the live records and starts a new session timeout for every member. */
+    /** Starts a new session timeout for every member. */
     void start() {
-        Set<DeletedTopic> deletedTopics = new LinkedHashSet<>();
-        for (LiveRecords.Entry entry : liveRecords.listEntries()) {
-            CoordinatorRecord record = entry.getRecord();
-            switch (record.value().message()) {
-                // Timestamps of another broker's clock would suspend assignments if that clock was ahead.
-                case ConsumerGroupTargetAssignmentMetadataValue value -> value.setAssignmentTimestamp(0);
-                case ConsumerGroupRegularExpressionValue value -> value.setTimestamp(0);
-                case OffsetCommitValue value
-                when getTopics().isTopicDeleted(value.topicId()) ->
-                    deletedTopics.add(new DeletedTopic(value.topicId(), ((OffsetCommitKey) record.key()).topic()));
-                default -> {}
-            }
-            replayRecord(record);
-        }
-        stateMachine.onLoaded(getTopics());
+        offsets.removeTopics(getTopics()::isTopicDeleted);
+        offsets.removeEmptyGroups();
+        activeGroups.startGroups();
+        scheduleExpiry();
         thread.addShard(this);
-        deleteOffsets(List.copyOf(deletedTopics));
     }
 
     void close() {
         if (!closed) {
             closed = true;
             writer.close();
-            stateMachine.onUnloaded();
-            scheduler.cancelAll();
+            activeGroups.stopGroups();
+            Objects.requireNonNull(expiryTimer).cancel();
             thread.removeShard(this);
         }
     }
@@ -113,95 +110,116 @@ final class Shard {
         releaseReplies();
     }
 
-    /** Applies and logs the records of a result of {@link #getStateMachine}, and returns its response. */
-    <T> T applyResult(CoordinatorResult<T, CoordinatorRecord> result) {
-        try {
-            for (CoordinatorRecord record : result.records()) {
-                writer.addRecord(record);
-                if (result.replayRecords()) {
-                    replayRecord(record);
-                }
-                heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
-            }
-        } catch (RuntimeException exception) {
-            // The state is partly changed and the log is not: drop the unwritten records along with the state.
-            close();
-            log.requestReload();
-            throw exception;
-        }
-        if (result.appendFuture() != null) {
-            result.appendFuture().complete(null);
-        }
-        return result.response();
-    }
-
+    /** The offsets of a deleted topic need no tombstones: every load drops them too, and compaction does not copy them. */
     void handleTopicChanges(TopicCatalog.Delta delta) {
-        stateMachine.onMetadataUpdate(delta, getTopics());
-        deleteOffsets(delta.deletedTopicIds().stream()
-                .map(topicId -> new DeletedTopic(
-                        topicId,
-                        delta.image().topicMetadata(topicId).orElseThrow().name()))
-                .toList());
+        if (!delta.deletedTopicIds().isEmpty()) {
+            offsets.removeTopics(delta.deletedTopicIds()::contains);
+        }
+        activeGroups.handleTopicChanges(delta);
     }
 
-    GroupCoordinatorShard getStateMachine() {
-        return stateMachine;
+    /** Runs a request's {@code operation} on the state machine of a group, which need not exist. */
+    <T> T callGroup(String groupId, Function<GroupMachine, T> operation) {
+        return activeGroups.callGroup(groupId, operation);
+    }
+
+    void updateGroup(String groupId, Consumer<GroupMachine> operation) {
+        var _ = callGroup(groupId, machine -> {
+            operation.accept(machine);
+            return machine;
+        });
+    }
+
+    List<ListedGroup> listGroups() {
+        Set<String> groupIds = new LinkedHashSet<>(activeGroups.getGroupIds());
+        groupIds.addAll(liveRecords.getGroupIds());
+        groupIds.addAll(offsets.getGroupIds());
+        return groupIds.stream().map(this::summarizeGroup).toList();
     }
 
     TopicCatalog getTopics() {
         return thread.getTopics();
     }
 
+    LiveRecords getLiveRecords() {
+        return liveRecords;
+    }
+
+    /** Changes go through {@link #getWriter}. */
+    OffsetStore getOffsets() {
+        return offsets;
+    }
+
+    OffsetMemory getOffsetMemory() {
+        return offsetMemory;
+    }
+
+    OffsetsLogWriter getWriter() {
+        return writer;
+    }
+
     BlockedRequests getBlockedRequests() {
         return blockedRequests;
     }
 
+    /** Adds each committed offset with the labels group, topic and partition. */
     void collectOffsets(GaugeFamily.Sink sink) {
-        liveRecords.collectOffsets(sink);
-    }
-
-    boolean isEmptyConsumerGroup(String groupId) {
-        return liveRecords.isEmptyConsumerGroup(groupId);
-    }
-
-    int getHeartbeatIntervalMs(String groupId) {
-        return heartbeatIntervals.getIntervalMs(
-                groupId,
-                liveRecords.getConsumerMemberCount(groupId),
-                thread.getLoop().getMonotonicMs());
-    }
-
-    private void deleteOffsets(List<DeletedTopic> deletedTopics) {
-        if (!deletedTopics.isEmpty()) {
-            runBackgroundTask(() -> stateMachine.onTopicsDeleted(deletedTopics));
-        }
-    }
-
-    /** A failed task leaves its timer unscheduled, which a reload repairs. */
-    private void runBackgroundTask(Supplier<CoordinatorResult<Void, CoordinatorRecord>> task) {
-        try {
-            applyResult(task.get());
-        } catch (RuntimeException exception) {
-            reportUnexpectedError(exception);
-            close();
-            log.requestReload();
-        }
-        releaseReplies();
+        offsets.streamTopics().forEach(topic -> {
+            if (!sink.trySkipSamples(topic.getOffsetCount())) {
+                for (CommittedOffset entry : topic.listOffsets()) {
+                    sink.addSample(
+                            entry.offset(),
+                            topic.getGroupId(),
+                            topic.getTopicName(),
+                            Integer.toString(entry.partitionIndex()));
+                }
+            }
+        });
     }
 
     /** Kafka completes a reply before it returns the records, so replies are queued only after the whole operation. */
-    private void releaseReplies() {
+    void releaseReplies() {
         replies.forEach(writer::runAfterCommit);
         replies.clear();
     }
 
-    /** The offset of a record matters only to transactional commits. */
-    private void replayRecord(CoordinatorRecord record) {
-        stateMachine.replay(0, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
+    /** Logs the tombstone that removes every record of a group of either type, but not its offsets. */
+    void removeGroupRecords(String groupId) {
+        writer.addRecords(List.of(CoordinatorRecord.tombstone(new GroupMetadataKey().setGroup(groupId))));
     }
 
-    private void reportUnexpectedError(RuntimeException exception) {
+    void reportUnexpectedError(RuntimeException exception) {
         thread.getMetrics().unexpectedErrors().increment();
         LOG.error("A group operation failed unexpectedly", exception);
+    }
+
+    private ListedGroup summarizeGroup(String groupId) {
+        Group group = activeGroups.findGroup(groupId);
+        if (group != null) {
+            return group.asListedGroup(LATEST_STATE);
+        }
+        ListedGroup summary = new ListedGroup().setGroupId(groupId).setGroupState(ClassicGroupState.EMPTY.toString());
+        if (liveRecords.isConsumerGroup(groupId)) {
+            return summary.setGroupType(Group.GroupType.CONSUMER.toString())
+                    .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
+        }
+        GroupMetadataValue stored = liveRecords.findClassicGroup(groupId);
+        return summary.setGroupType(Group.GroupType.CLASSIC.toString())
+                .setProtocolType(stored == null ? "" : stored.protocolType());
+    }
+
+    private void scheduleExpiry() {
+        expiryTimer = thread.getLoop().scheduleMs(EXPIRY_INTERVAL_MS, this::removeUnusedGroups);
+    }
+
+    private void removeUnusedGroups() {
+        scheduleExpiry();
+        offsets.removeEmptyGroups();
+        for (String groupId : List.copyOf(liveRecords.getGroupIds())) {
+            if (!offsets.getGroupIds().contains(groupId)
+                    && !activeGroups.getGroupIds().contains(groupId)) {
+                removeGroupRecords(groupId);
+            }
+        }
     }
 }

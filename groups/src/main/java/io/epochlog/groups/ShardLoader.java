@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.OffsetStore;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardLoader {
     private final GroupThread thread;
     private final LiveRecords liveRecords = new LiveRecords();
+    private final OffsetStore offsets = new OffsetStore();
     private final OffsetsLogFormat.Decoder decoder;
     private long logSizeBytes;
     private @Nullable Shard shard;
@@ -15,7 +17,9 @@ final class ShardLoader {
     ShardLoader(GroupThread thread) {
         this.thread = thread;
         this.decoder = new OffsetsLogFormat.Decoder(
-                liveRecords::applyRecord, thread.getMetrics().incompleteWrites());
+                liveRecords::applyRecord,
+                offsets::applyChange,
+                thread.getMetrics().incompleteWrites());
     }
 
     void addBatches(ByteBuffer batches) {
@@ -24,7 +28,7 @@ final class ShardLoader {
     }
 
     void startShard(int partitionIndex, ShardLog log) {
-        shard = new Shard(thread, partitionIndex, log, liveRecords, logSizeBytes);
+        shard = new Shard(thread, partitionIndex, log, liveRecords, offsets, logSizeBytes);
         shard.start();
     }
 

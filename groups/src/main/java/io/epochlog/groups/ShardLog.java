@@ -13,7 +13,4 @@ interface ShardLog {
     void appendBatches(List<ByteBuffer> batches, LongConsumer onCommitted);
 
     void advanceLogStart(long offset);
-
-    /** Fails all pending requests, and loads a new shard from the log. */
-    void requestReload();
 }

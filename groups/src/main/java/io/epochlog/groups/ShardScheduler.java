@@ -6,15 +6,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 
 /**
- * The timers and deferred tasks of one Kafka shard, all run on the group thread and confined to it. Failed operations are
- * not retried here: a failure reloads the shard, which schedules its timers again.
+ * The timers of one group's Kafka shard. Kafka joins group ID and member ID with a hyphen to form a key, so the keys of
+ * different groups can be equal, and groups must not share a scheduler. Failed operations are not retried. Confined to the
+ * group thread.
  */
-final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
+final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord> {
     private final EventLoop loop;
     private final Consumer<TimeoutOperation<CoordinatorRecord>> runner;
     private final Map<String, Timeout> timeouts = new HashMap<>();
@@ -76,23 +76,6 @@ final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord>, Coord
     }
 
     @Override
-    public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
-        if (isScheduled(key)) {
-            return false;
-        }
-        schedule(key, 0, TimeUnit.MILLISECONDS, false, () -> {
-            R result;
-            try {
-                result = task.run();
-            } catch (Throwable exception) {
-                return operation.onComplete(null, exception);
-            }
-            return operation.onComplete(result, null);
-        });
-        return true;
-    }
-
-    @Override
     public void scheduleIfAbsent(
             String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
         if (!isScheduled(key)) {
@@ -111,6 +94,14 @@ final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord>, Coord
     @Override
     public boolean isScheduled(String key) {
         return timeouts.containsKey(key);
+    }
+
+    /** Restarts the timer {@code key}, if it is scheduled, with another delay. */
+    void restartTimer(String key, long delayMs) {
+        Timeout timeout = timeouts.get(key);
+        if (timeout != null) {
+            schedule(key, delayMs, TimeUnit.MILLISECONDS, false, timeout.operation);
+        }
     }
 
     void cancelAll() {

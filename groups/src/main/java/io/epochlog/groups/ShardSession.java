@@ -52,11 +52,6 @@ final class ShardSession {
         public void advanceLogStart(long offset) {
             postIfOpen(() -> leader.advanceLogStart(offset));
         }
-
-        @Override
-        public void requestReload() {
-            postIfOpen(() -> close("a group operation failed"));
-        }
     }
 
     ShardSession(EventLoop loop, GroupThread thread, PartitionLeader leader, Listener listener) {

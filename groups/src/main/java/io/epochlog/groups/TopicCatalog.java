@@ -10,12 +10,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** The names, IDs and partition counts of the topics in one metadata image, as Kafka's state machine reads them. Immutable. */
@@ -72,6 +74,22 @@ final class TopicCatalog implements CoordinatorMetadataImage {
     @Nullable
     TopicMetadata findTopic(Uuid topicId, String name) {
         return topicId.equals(Uuid.ZERO_UUID) ? topicsByName.get(name) : topicsById.get(topicId);
+    }
+
+    int getFeatureVersion() {
+        return image.getFeatureVersion();
+    }
+
+    /** Returns the most offsets partitions that a replica of offsets partition {@code partitionIndex} can come to lead. */
+    int countColocatedOffsetsPartitions(int partitionIndex) {
+        List<PartitionState> partitions = Objects.requireNonNull(image.findTopic(Topic.OFFSETS_TOPIC_NAME))
+                .partitions();
+        return partitions.get(partitionIndex).replicas().stream()
+                .mapToInt(brokerId -> (int) partitions.stream()
+                        .filter(state -> state.replicas().contains(brokerId))
+                        .count())
+                .max()
+                .orElse(1);
     }
 
     boolean isTopicDeleted(Uuid topicId) {

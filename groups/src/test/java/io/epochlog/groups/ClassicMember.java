@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
@@ -27,12 +28,18 @@ import org.apache.kafka.common.utils.Utils;
 final class ClassicMember {
     static final String GROUP_ID = "billing";
 
+    String groupId = GROUP_ID;
     String memberId = "";
     String instanceId;
     byte[] subscriptionOverride;
     int generationId;
     int sessionTimeoutMs = 45_000;
     List<String> topicNames = List.of("events");
+
+    List<String> protocolNames = List.of("range");
+    List<TopicPartition> ownedPartitions = List.of();
+    /** As the leader, maps a member ID to its partitions of {@code events}. */
+    Function<String, List<Integer>> assignor;
 
     private final CoordinatorFixture fixture;
     private final int version;
@@ -45,20 +52,18 @@ final class ClassicMember {
 
     CompletableFuture<JoinGroupResponseData> sendJoin() {
         JoinGroupRequestData request = new JoinGroupRequestData()
-                .setGroupId(GROUP_ID)
+                .setGroupId(groupId)
                 .setMemberId(memberId)
                 .setGroupInstanceId(instanceId)
                 .setSessionTimeoutMs(sessionTimeoutMs)
                 .setRebalanceTimeoutMs(30_000)
                 .setProtocolType("consumer");
-        request.protocols()
-                .add(new JoinGroupRequestProtocol()
-                        .setName("range")
-                        .setMetadata(
-                                subscriptionOverride != null
-                                        ? subscriptionOverride
-                                        : Utils.toArray(ConsumerProtocol.serializeSubscription(
-                                                new ConsumerPartitionAssignor.Subscription(topicNames)))));
+        byte[] subscription = subscriptionOverride != null
+                ? subscriptionOverride
+                : Utils.toArray(ConsumerProtocol.serializeSubscription(
+                        new ConsumerPartitionAssignor.Subscription(topicNames, null, ownedPartitions)));
+        protocolNames.forEach(name -> request.protocols()
+                .add(new JoinGroupRequestProtocol().setName(name).setMetadata(subscription)));
         return fixture.<JoinGroupResponseData>send(request, version).thenCompose(response -> {
             memberId = response.memberId();
             generationId = response.generationId();
@@ -71,15 +76,18 @@ final class ClassicMember {
     /** As the leader, assigns one partition of {@code events} to each member of {@code join}. */
     CompletableFuture<SyncGroupResponseData> sendSync(JoinGroupResponseData join) {
         SyncGroupRequestData request = new SyncGroupRequestData()
-                .setGroupId(GROUP_ID)
+                .setGroupId(groupId)
                 .setMemberId(memberId)
                 .setGroupInstanceId(instanceId)
                 .setGenerationId(generationId)
                 .setProtocolType("consumer")
                 .setProtocolName("range");
         for (JoinGroupResponseMember member : join.members()) {
-            List<TopicPartition> partitions =
-                    List.of(new TopicPartition("events", request.assignments().size()));
+            List<TopicPartition> partitions = assignor != null
+                    ? assignor.apply(member.memberId()).stream()
+                            .map(index -> new TopicPartition("events", index))
+                            .toList()
+                    : List.of(new TopicPartition("events", request.assignments().size()));
             request.assignments()
                     .add(new SyncGroupRequestAssignment()
                             .setMemberId(member.memberId())
@@ -98,7 +106,7 @@ final class ClassicMember {
 
     Errors sendHeartbeat() {
         HeartbeatRequestData request = new HeartbeatRequestData()
-                .setGroupId(GROUP_ID)
+                .setGroupId(groupId)
                 .setMemberId(memberId)
                 .setGroupInstanceId(instanceId)
                 .setGenerationId(generationId);
@@ -110,7 +118,7 @@ final class ClassicMember {
     Errors leaveGroup() {
         short leaveVersion = (short) Math.min(version, ApiKeys.LEAVE_GROUP.latestVersion());
         LeaveGroupRequest request = new LeaveGroupRequest.Builder(
-                        GROUP_ID, List.of(new MemberIdentity().setMemberId(memberId)))
+                        groupId, List.of(new MemberIdentity().setMemberId(memberId)))
                 .build(leaveVersion);
         return new LeaveGroupResponse(fixture.<LeaveGroupResponseData>call(request.data(), leaveVersion)).error();
     }

@@ -18,22 +18,31 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -54,6 +63,7 @@ final class CoordinatorFixture {
     final Simulation simulation;
     final SimulatedNode node;
     final InMemoryLog log;
+    final Map<String, TopicFilter> filtersByMemberId = new HashMap<>();
     InMemoryLeader leader;
     boolean controllerAvailable = true;
 
@@ -134,6 +144,31 @@ final class CoordinatorFixture {
         electLeader();
     }
 
+    void finalizeUpgrade() {
+        applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V2)));
+    }
+
+    List<ListedGroup> listGroups() {
+        return this.<ListGroupsResponseData>call(new ListGroupsRequestData(), 5).groups();
+    }
+
+    static ConsumerGroupHeartbeatRequestData createJoin(String groupId, String memberId) {
+        return new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setRebalanceTimeoutMs(300_000)
+                .setSubscribedTopicNames(List.of("events"))
+                .setTopicPartitions(List.of());
+    }
+
+    ConsumerGroupHeartbeatResponseData callHeartbeat(ConsumerGroupHeartbeatRequestData request) {
+        return call(request, 1);
+    }
+
+    Errors getHeartbeatError(ConsumerGroupHeartbeatRequestData request) {
+        return Errors.forCode(callHeartbeat(request).errorCode());
+    }
+
     long getCount(String metricName) {
         return node.getMetrics().getCount(metricName);
     }
@@ -152,9 +187,12 @@ final class CoordinatorFixture {
                 ClientInformation.EMPTY,
                 false);
         ApiMessage decodedRequest = copyMessage(request, api.messageType.newRequest(), version);
+        TopicFilter filter = request instanceof ConsumerGroupHeartbeatRequestData heartbeat
+                ? filtersByMemberId.getOrDefault(heartbeat.memberId(), TopicFilter.ALLOW_ALL)
+                : TopicFilter.ALLOW_ALL;
         int[] responseCount = {0};
         runtime.loop()
-                .execute(() -> coordinator.handleRequest(context, decodedRequest, response -> {
+                .execute(() -> coordinator.handleRequest(context, decodedRequest, filter, response -> {
                     assertThat(++responseCount[0]).isOne();
                     callback.accept((T) copyMessage(response, api.messageType.newResponse(), version));
                 }));

@@ -12,8 +12,6 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.junit.jupiter.api.Test;
 
@@ -25,27 +23,27 @@ class LiveRecordsTest {
     private static final CoordinatorRecord MEMBER = createRecord(
             new ConsumerGroupMemberMetadataKey().setGroupId("billing").setMemberId("member"),
             new ConsumerGroupMemberMetadataValue());
-    private static final CoordinatorRecord OFFSET =
-            createRecord(new OffsetCommitKey().setGroup("billing").setTopic("events"), new OffsetCommitValue());
 
     private final LiveRecords liveRecords = new LiveRecords();
 
     @Test
     void listsRecordsInReplayOrder() {
-        assertThat(applyRecords(OFFSET, MEMBER, GROUP_EPOCH, OFFSET)).containsExactly(GROUP_EPOCH, MEMBER, OFFSET);
-        assertThat(liveRecords.getSizeBytes()).isEqualTo(30);
+        assertThat(applyRecords(MEMBER, GROUP_EPOCH, MEMBER)).containsExactly(GROUP_EPOCH, MEMBER);
+        assertThat(liveRecords.getSizeBytes()).isEqualTo(20);
     }
 
     @Test
     void keepsOneGroupTypeWithoutTombstones() {
-        assertThat(applyRecords(OFFSET, GROUP_EPOCH, MEMBER, CLASSIC_GROUP)).containsExactly(CLASSIC_GROUP, OFFSET);
-        assertThat(applyRecords(GROUP_EPOCH)).containsExactly(GROUP_EPOCH, OFFSET);
+        assertThat(applyRecords(GROUP_EPOCH, MEMBER, CLASSIC_GROUP)).containsExactly(CLASSIC_GROUP);
+        assertThat(applyRecords(GROUP_EPOCH)).containsExactly(GROUP_EPOCH);
     }
 
     @Test
     void tombstonesLeaveNothing() {
         assertThat(applyRecords(
-                        OFFSET, CoordinatorRecord.tombstone(OFFSET.key()), CoordinatorRecord.tombstone(MEMBER.key())))
+                        GROUP_EPOCH,
+                        CoordinatorRecord.tombstone(GROUP_EPOCH.key()),
+                        CoordinatorRecord.tombstone(MEMBER.key())))
                 .isEmpty();
         assertThat(liveRecords.getSizeBytes()).isZero();
     }

@@ -16,7 +16,7 @@ class OffsetsLogFormatTest {
                 .next()
                 .value();
         value.put(value.position() + Integer.BYTES, (byte) 2);
-        OffsetsLogFormat.Decoder decoder = new OffsetsLogFormat.Decoder((_, _) -> {}, _ -> {});
+        OffsetsLogFormat.Decoder decoder = new OffsetsLogFormat.Decoder((_, _) -> {}, _ -> {}, _ -> {});
         assertThatThrownBy(() -> decoder.decodeBatches(batch)).hasMessageContaining("has formatVersion=2");
     }
 }

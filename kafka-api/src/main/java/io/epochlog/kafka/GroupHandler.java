@@ -1,8 +1,9 @@
 package io.epochlog.kafka;
 
 import io.epochlog.groups.GroupService;
+import io.epochlog.kafka.security.AccessGate;
+import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
-import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.RequestDecoder;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -25,10 +26,10 @@ final class GroupHandler implements RequestDecoder {
     private static final ListenerName LISTENER_NAME = ListenerName.forSecurityProtocol(SecurityProtocol.PLAINTEXT);
 
     private final GroupService groups;
-    private final RefusalLog refusals;
+    private final BrokerContext broker;
 
-    GroupHandler(GroupService groups, RefusalLog refusals) {
-        this.refusals = refusals;
+    GroupHandler(GroupService groups, BrokerContext broker) {
+        this.broker = broker;
         this.groups = groups;
     }
 
@@ -47,7 +48,7 @@ final class GroupHandler implements RequestDecoder {
         if (request instanceof FindCoordinatorRequestData lookup
                 && lookup.keyType() == CoordinatorType.TRANSACTION.id()) {
             // librdkafka retries the service's refusal until its timeout, without showing the message.
-            refusals.recordTransactionAttempt(exchange);
+            broker.refusals().recordTransactionAttempt(exchange);
         }
         RequestContext context = new RequestContext(
                 header,
@@ -58,6 +59,7 @@ final class GroupHandler implements RequestDecoder {
                 SecurityProtocol.PLAINTEXT,
                 ClientInformation.EMPTY,
                 false);
-        groups.handleRequest(context, request, exchange::sendResponse);
+        groups.handleRequest(
+                context, request, AccessGate.createTopicFilter(broker, exchange.getSession()), exchange::sendResponse);
     }
 }

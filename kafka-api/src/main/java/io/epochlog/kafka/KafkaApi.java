@@ -101,7 +101,7 @@ public final class KafkaApi {
         registerDataApis();
         registerAdminApis();
         registerClusterChangeApis();
-        GroupHandler groupHandler = new GroupHandler(groups, context.refusals());
+        GroupHandler groupHandler = new GroupHandler(groups, context);
         for (ApiKeys apiKey : GroupService.API_KEYS) {
             apis.registerDecoder(
                     apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);

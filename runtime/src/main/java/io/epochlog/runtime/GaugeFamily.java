@@ -15,5 +15,10 @@ public record GaugeFamily(String name, String help, List<String> labelNames, Exe
     public interface Sink {
         /** {@code labelValues} follow {@code labelNames}, and may be any text. */
         void addSample(long value, String... labelValues);
+
+        /** If the scrape takes no further samples, counts {@code sampleCount} as dropped and returns true. */
+        default boolean trySkipSamples(long sampleCount) {
+            return false;
+        }
     }
 }

@@ -36,8 +36,20 @@ public record NodeSettings(
             ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 5_000, 0)),
             RaftSettings.DEFAULTS);
 
-    private static final GroupSettings GROUPS =
-            new GroupSettings(1, 1_000, 60_000, 300, 45_000, 3_000, 500, 512, 1_024, 2, 100);
+    private static final GroupSettings GROUPS = new GroupSettings(
+            1,
+            1_000,
+            60_000,
+            300,
+            45_000,
+            3_000,
+            500,
+            512,
+            1_024,
+            2,
+            100,
+            GroupSettings.DEFAULTS.maxOffsetBytes(),
+            GroupSettings.DEFAULTS.maxMemberBytes());
 
     static NodeSettings drawSettings(RandomGenerator random) {
         StorageSettings storage =

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.security;
 
+import io.epochlog.groups.TopicFilter;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorResponse;
@@ -12,6 +13,7 @@ import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.MetadataImage;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -36,6 +38,21 @@ public final class AccessGate {
         settings = context.settings().security();
         latestImage = context.getImage();
         context.controller().addMetadataListener(update -> latestImage = update.image());
+    }
+
+    /** Returns the topics that the client of {@code session} may describe now. Called on the state thread. */
+    public static TopicFilter createTopicFilter(BrokerContext context, Session session) {
+        SecuritySettings settings = context.settings().security();
+        if (!settings.authenticationRequired()) {
+            return TopicFilter.ALLOW_ALL;
+        }
+        String principal = Objects.requireNonNull(session.getAuthentication().findPrincipal());
+        return settings.superUsers().contains(principal)
+                ? TopicFilter.ALLOW_ALL
+                : new Permissions(
+                        context.getImage().getSecurity(),
+                        principal,
+                        session.getClientAddress().getHostAddress());
     }
 
     /** Returns the task that handles what the client may do of the request, and refuses the rest. */

@@ -3,7 +3,6 @@ package io.epochlog.kafka.security;
 import static io.epochlog.kafka.security.AccessCheck.appendElement;
 
 import io.epochlog.kafka.common.ApiError;
-import io.epochlog.metadata.Acl;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -82,17 +81,13 @@ final class GroupAccessRules {
                         check.denyRequest(check.findGroupError(AclOperation.READ, groupIdGetter.apply(request))));
     }
 
-    /** The coordinator matches a regular expression against all topics, so the client must be allowed to see all. */
+    /** The coordinator restricts a regular expression to the topics that the client may describe. */
     private static void checkConsumerGroupHeartbeat(
             ConsumerGroupHeartbeatRequestData request, AccessCheck<ConsumerGroupHeartbeatResponseData> check) {
         check.denyRequest(check.findGroupError(AclOperation.READ, request.groupId()));
         if (request.subscribedTopicNames() != null) {
             request.subscribedTopicNames()
                     .forEach(name -> check.denyRequest(check.findTopicError(AclOperation.DESCRIBE, name)));
-        }
-        if (request.subscribedTopicRegex() != null
-                && !request.subscribedTopicRegex().isEmpty()) {
-            check.denyRequest(check.findTopicError(AclOperation.DESCRIBE, Acl.WILDCARD));
         }
     }
 

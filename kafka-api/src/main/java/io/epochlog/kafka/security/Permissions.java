@@ -1,5 +1,6 @@
 package io.epochlog.kafka.security;
 
+import io.epochlog.groups.TopicFilter;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.SecurityImage;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.apache.kafka.common.resource.ResourceType;
  * What one client may do according to one image, with Kafka's semantics: a denying ACL overrides an allowing one, and
  * without a matching ACL the operation is denied. Immutable and thread-safe.
  */
-record Permissions(SecurityImage image, String principal, String host) {
+record Permissions(SecurityImage image, String principal, String host) implements TopicFilter {
     static final String CLUSTER_NAME = "kafka-cluster";
 
     boolean isAllowed(AclOperation operation, ResourceType type, String name) {
@@ -30,6 +31,11 @@ record Permissions(SecurityImage image, String principal, String host) {
             }
         }
         return allowed;
+    }
+
+    @Override
+    public boolean isTopicAllowed(String topicName) {
+        return isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topicName);
     }
 
     boolean isAllowedOnCluster(AclOperation operation) {

@@ -29,9 +29,19 @@ final class FamilyScrape {
         family.owner().execute(() -> {
             List<Sample> samples = new ArrayList<>();
             long[] sampleCount = {0};
-            family.collector().accept((value, labelValues) -> {
-                if (++sampleCount[0] <= maxSampleCount) {
-                    samples.add(new Sample(value, List.of(labelValues)));
+            family.collector().accept(new GaugeFamily.Sink() {
+                @Override
+                public void addSample(long value, String... labelValues) {
+                    if (++sampleCount[0] <= maxSampleCount) {
+                        samples.add(new Sample(value, List.of(labelValues)));
+                    }
+                }
+
+                @Override
+                public boolean trySkipSamples(long skippedCount) {
+                    boolean full = sampleCount[0] >= maxSampleCount;
+                    sampleCount[0] += full ? skippedCount : 0;
+                    return full;
                 }
             });
             droppedSampleCount = sampleCount[0] - samples.size();

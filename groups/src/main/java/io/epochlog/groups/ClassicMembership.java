@@ -1,0 +1,79 @@
+package io.epochlog.groups;
+
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue.MemberMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks how a classic group differs from its record, which Kafka writes only when a rebalance ends.
+ *
+ * <p>A load during a rebalance would restore members that have left, and the others would wait for their session timeouts.
+ * Omitting them from the record would instead restore a stable group with unassigned partitions. So they stay in it with a
+ * session timeout of zero: every release then removes them on load, and starts the rebalance again. Confined to the group
+ * thread.
+ */
+final class ClassicMembership {
+    private static final int DEPARTED_SESSION_TIMEOUT_MS = 0;
+    /** Members are recounted once the estimate has grown by this fraction, so that a join takes constant amortized time. */
+    private static final int RECOUNT_DIVISOR = 8;
+
+    private final Shard shard;
+    private long countedBytes;
+    private long uncountedBytes;
+    private long maxIdentityBytes;
+
+    ClassicMembership(Shard shard) {
+        this.shard = shard;
+    }
+
+    /** A migration from KIP-848 writes the record and starts a rebalance. This adds a departed member to such a record. */
+    static void markPendingRebalance(@Nullable Group group, CoordinatorRecord record) {
+        if (group instanceof ClassicGroup classicGroup
+                && classicGroup.isInState(ClassicGroupState.PREPARING_REBALANCE)
+                && record.value() != null
+                && record.value().message() instanceof GroupMetadataValue value
+                && !value.members().isEmpty()) {
+            value.members()
+                    .add(new MemberMetadata()
+                            .setMemberId("departed-" + value.currentStateTimestamp())
+                            .setSessionTimeout(DEPARTED_SESSION_TIMEOUT_MS)
+                            .setSubscription(value.members().getFirst().subscription()));
+        }
+    }
+
+    void recordDepartures(ClassicGroup group) {
+        LiveRecords.Entry entry = shard.getLiveRecords().findClassicEntry(group.groupId());
+        if (entry != null) {
+            for (MemberMetadata member :
+                    ((GroupMetadataValue) entry.getRecord().value().message()).members()) {
+                if (member.sessionTimeout() != DEPARTED_SESSION_TIMEOUT_MS && !group.hasMember(member.memberId())) {
+                    member.setSessionTimeout(DEPARTED_SESSION_TIMEOUT_MS);
+                    shard.getWriter().rewriteEntry(entry);
+                }
+            }
+        }
+        recountHeapBytes(group);
+    }
+
+    void recordJoin(ClassicGroup group, long identityBytes, long addedBytes) {
+        maxIdentityBytes = Math.max(maxIdentityBytes, identityBytes);
+        uncountedBytes += Math.max(0, addedBytes);
+        if (uncountedBytes >= countedBytes / RECOUNT_DIVISOR) {
+            recountHeapBytes(group);
+        }
+    }
+
+    /** Kafka does not list the IDs of pending members, so each counts as the largest so far. */
+    void recountHeapBytes(ClassicGroup group) {
+        countedBytes = MemberMemory.estimateClassicBytes(group) + maxIdentityBytes * group.numPendingJoinMembers();
+        uncountedBytes = 0;
+    }
+
+    long getHeapBytes() {
+        return countedBytes + uncountedBytes;
+    }
+}

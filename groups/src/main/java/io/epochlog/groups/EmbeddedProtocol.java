@@ -1,0 +1,61 @@
+package io.epochlog.groups;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ConsumerProtocolAssignment;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the subscriptions and assignments that classic consumers embed in their requests, at a bounded cost. */
+final class EmbeddedProtocol {
+    /** A name of two bytes becomes several objects, and Kafka's parser takes quadratic time for equal names. */
+    static final int MAX_NAME_COUNT = 20_000;
+
+    private EmbeddedProtocol() {}
+
+    private static final class BoundedReader extends ByteBufferAccessor {
+        private int nameCount;
+
+        BoundedReader(byte[] bytes) {
+            super(ByteBuffer.wrap(bytes));
+        }
+
+        @Override
+        public String readString(int length) {
+            if (++nameCount > MAX_NAME_COUNT) {
+                throw new InvalidRequestException(
+                        "a subscription or assignment has more than " + MAX_NAME_COUNT + " topic names");
+            }
+            return super.readString(length);
+        }
+    }
+
+    /** Returns null if {@code bytes} are malformed, and throws INVALID_REQUEST if they have too many names. */
+    static @Nullable ConsumerProtocolSubscription parseSubscription(byte[] bytes) {
+        return parseMessage(bytes, new ConsumerProtocolSubscription());
+    }
+
+    static @Nullable ConsumerProtocolAssignment parseAssignment(byte[] bytes) {
+        return bytes.length == 0
+                ? new ConsumerProtocolAssignment()
+                : parseMessage(bytes, new ConsumerProtocolAssignment());
+    }
+
+    private static <T extends ApiMessage> @Nullable T parseMessage(byte[] bytes, T message) {
+        try {
+            BoundedReader reader = new BoundedReader(bytes);
+            short version = reader.readShort();
+            if (version < 0) {
+                return null;
+            }
+            message.read(reader, (short) Math.min(version, message.highestSupportedVersion()));
+            return message;
+        } catch (InvalidRequestException exception) {
+            throw exception;
+        } catch (RuntimeException _) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package io.epochlog.groups;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+import org.jspecify.annotations.Nullable;
+
+/** One group, in a Kafka state machine and with timers of its own. Confined to the group thread. */
+final class GroupMachine {
+    /** The maps of an empty Kafka shard. */
+    private static final int MACHINE_BYTES = 6_000;
+    /** The group's and the shard's indexes by topic name. */
+    private static final int SUBSCRIBED_TOPIC_BYTES = 250;
+
+    private final String groupId;
+    private final GroupThread thread;
+    private final Shard shard;
+    private final ShardScheduler scheduler;
+    private final GroupCoordinatorShard stateMachine;
+    private final GroupMetadataManager manager;
+    private final RegexSubscriptions regexes;
+    private final HeartbeatIntervals heartbeatIntervals;
+    private final ClassicMembership classicMembership;
+    private long heapBytes;
+
+    /** {@code taskRunner} runs the work that no request starts. */
+    GroupMachine(String groupId, GroupThread thread, Shard shard, BiConsumer<GroupMachine, Runnable> taskRunner) {
+        this.groupId = groupId;
+        this.thread = thread;
+        this.shard = shard;
+        classicMembership = new ClassicMembership(shard);
+        scheduler = new ShardScheduler(
+                thread.getLoop(),
+                timeout -> taskRunner.accept(this, () -> {
+                    applyResult(timeout.generateRecords());
+                    recordDepartures();
+                }));
+        stateMachine = thread.getFactory().createShard(scheduler);
+        manager = KafkaInternals.getGroupManager(stateMachine);
+        regexes = new RegexSubscriptions(this, thread, task -> taskRunner.accept(this, task));
+        heartbeatIntervals = new HeartbeatIntervals(thread.getSettings().consumerHeartbeatIntervalMs());
+    }
+
+    /** Replays the group's live records and starts a new session timeout for every member. */
+    void start() {
+        for (LiveRecords.Entry entry : shard.getLiveRecords().listEntries(groupId)) {
+            // A timestamp of another broker's clock would suspend assignments if that clock was ahead.
+            if (entry.getRecord().value().message() instanceof ConsumerGroupTargetAssignmentMetadataValue value) {
+                value.setAssignmentTimestamp(0);
+            }
+            replayRecord(entry.getRecord());
+        }
+        if (findGroup() == null && shard.getOffsets().getGroupIds().contains(groupId)) {
+            manager.replay(
+                    new GroupMetadataKey().setGroup(groupId),
+                    new GroupMetadataValue().setProtocol(null).setLeader(null));
+        }
+        // The shard's own onLoaded would also start Kafka's expiry of groups, which does not see the offsets.
+        manager.onMetadataUpdate(getTopics().emptyDelta(), getTopics());
+        if (isIdle()) {
+            return;
+        }
+        manager.onLoaded();
+        if (findGroup() instanceof ConsumerGroup group) {
+            // KAFKA-21303: Kafka starts the KIP-848 session timeout for classic members too.
+            group.members()
+                    .forEach((memberId, member) -> member.classicProtocolSessionTimeout()
+                            .ifPresent(timeoutMs -> scheduler.restartTimer(
+                                    GroupMetadataManager.groupSessionTimeoutKey(groupId, memberId), timeoutMs)));
+        } else if (findGroup() instanceof ClassicGroup group) {
+            classicMembership.recountHeapBytes(group);
+        }
+    }
+
+    /** Fails the requests that wait for a rebalance with a retriable error. */
+    void stop() {
+        scheduler.cancelAll();
+        regexes.cancelAll();
+        if (findGroup() instanceof ClassicGroup group) {
+            group.completeAllJoinFutures(Errors.NOT_COORDINATOR);
+            group.completeAllSyncFutures(Errors.NOT_COORDINATOR);
+        }
+    }
+
+    /** Applies and logs the records of a result of {@link #getStateMachine}, and returns its response. */
+    <T> T applyResult(CoordinatorResult<T, CoordinatorRecord> result) {
+        if (!result.records().isEmpty()) {
+            try {
+                for (CoordinatorRecord record : result.records()) {
+                    if (result.replayRecords()) {
+                        replayRecord(record);
+                    }
+                    ClassicMembership.markPendingRebalance(findGroup(), record);
+                    heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
+                    regexes.observeRecord(record);
+                }
+                shard.getWriter().addRecords(result.records());
+            } catch (ApiException exception) {
+                throw new IllegalStateException("Cannot apply the records of a group operation", exception);
+            }
+        }
+        if (result.appendFuture() != null) {
+            result.appendFuture().complete(null);
+        }
+        return result.response();
+    }
+
+    void handleTopicChanges(TopicCatalog.Delta delta) {
+        manager.onMetadataUpdate(delta, getTopics());
+        regexes.handleTopicChanges(delta);
+    }
+
+    /** Makes the next heartbeat compute a new target assignment. */
+    void incrementGroupEpoch(ConsumerGroup group) {
+        applyResult(new CoordinatorResult<Void, CoordinatorRecord>(
+                List.of(GroupCoordinatorRecordHelpers.newConsumerGroupEpochRecord(
+                        groupId, group.groupEpoch() + 1, group.metadataHash()))));
+        group.requestMetadataRefresh();
+    }
+
+    /** Must follow every operation that can remove a member of a classic group. */
+    void recordDepartures() {
+        if (findGroup() instanceof ClassicGroup group) {
+            classicMembership.recordDepartures(group);
+        }
+    }
+
+    /** Throws GROUP_MAX_SIZE_REACHED unless the group may exist and its members may take {@code addedBytes} more. */
+    void checkAdmission(long addedBytes) {
+        if (findGroup() == null) {
+            shard.getOffsetMemory().checkGroupCreation(groupId, Errors.GROUP_MAX_SIZE_REACHED);
+        }
+        MemberMemory memory = thread.getMemberMemory();
+        if (!memory.canAdmit(addedBytes, isIdle())) {
+            throw thread.recordRefusal(
+                    Errors.GROUP_MAX_SIZE_REACHED,
+                    memory.describeUsage()
+                            + "; a group's first member is admitted up to 1/2 of it, and others up to 2/3");
+        }
+    }
+
+    String getGroupId() {
+        return groupId;
+    }
+
+    GroupCoordinatorShard getStateMachine() {
+        return stateMachine;
+    }
+
+    RegexSubscriptions getRegexes() {
+        return regexes;
+    }
+
+    ClassicMembership getClassicMembership() {
+        return classicMembership;
+    }
+
+    TopicCatalog getTopics() {
+        return thread.getTopics();
+    }
+
+    @Nullable
+    Group findGroup() {
+        return manager.maybeGroup(groupId, Shard.LATEST_STATE);
+    }
+
+    @Nullable
+    ConsumerGroupMember findConsumerMember(String memberId) {
+        return findGroup() instanceof ConsumerGroup group ? group.members().get(memberId) : null;
+    }
+
+    /** Returns whether the group has no state besides its records and offsets. */
+    boolean isIdle() {
+        return switch (findGroup()) {
+            case null -> true;
+            case ClassicGroup group -> group.isEmpty() && group.numPendingJoinMembers() == 0;
+            case Group group -> group.isEmpty();
+        };
+    }
+
+    int getHeartbeatIntervalMs() {
+        int memberCount = findGroup() instanceof ConsumerGroup group ? group.numMembers() : 0;
+        return heartbeatIntervals.getIntervalMs(memberCount, thread.getLoop().getMonotonicMs());
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Returns the change of {@link #getHeapBytes}. */
+    long updateHeapBytes() {
+        long previousBytes = heapBytes;
+        heapBytes = MACHINE_BYTES
+                + shard.getLiveRecords().getHeapBytes(groupId)
+                + regexes.getHeapBytes()
+                + (findGroup() instanceof ConsumerGroup group
+                        ? (long) SUBSCRIBED_TOPIC_BYTES
+                                * group.subscribedTopicNames().size()
+                        : classicMembership.getHeapBytes());
+        return heapBytes - previousBytes;
+    }
+
+    /** The offset of a record matters only to transactional commits. */
+    private void replayRecord(CoordinatorRecord record) {
+        stateMachine.replay(0, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
+    }
+}

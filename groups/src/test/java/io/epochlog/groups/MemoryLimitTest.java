@@ -1,0 +1,193 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The limits on groups, offsets, members and responses, and the isolation of a group whose state is invalid. */
+class MemoryLimitTest {
+    private static final int[] ALL_INDEXES = IntStream.range(0, 1_000).toArray();
+    private static final GroupSettings SETTINGS = new GroupSettings(
+            1, 1_000, 1_800_000, 300, 1_000_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 1 << 20, 1 << 20);
+
+    private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, SETTINGS);
+    private final Uuid wideId = fixture.createTopic("wide", 1_000);
+    private final OffsetClient existing = new OffsetClient(fixture, "existing", "wide", wideId);
+
+    @BeforeEach
+    void commitFirstOffsets() {
+        fixture.finalizeUpgrade();
+        assertThat(existing.commitOffset(1, ALL_INDEXES)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesNewGroupsThenNewPartitionsButNeverProgress() {
+        int groupCount = countAccepted(
+                index -> createClient("group-" + index).commitOffset(1, ALL_INDEXES),
+                Errors.INVALID_COMMIT_OFFSET_SIZE);
+        assertThat(groupCount).isBetween(100, 130);
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("new", "member")))
+                .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+        fixture.restartBroker();
+        assertThat(fixture.listGroups()).hasSize(groupCount + 1);
+
+        assertThat(countAccepted(
+                        index -> new OffsetClient(
+                                        fixture,
+                                        "existing",
+                                        "topic-" + index,
+                                        fixture.createTopic("topic-" + index, 1_000))
+                                .commitOffset(1, ALL_INDEXES),
+                        Errors.INVALID_COMMIT_OFFSET_SIZE))
+                .isBetween(15, 30);
+        for (int index = 0; index < groupCount; index++) {
+            assertThat(createClient("group-" + index).commitOffset(30_000_000_000L, ALL_INDEXES))
+                    .isEqualTo(Errors.NONE);
+        }
+        assertThat(fixture.awaitResponse(existing.sendCommit(createCommitWithMetadata(4_000), 9)))
+                .isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+        assertThat(existing.fetchOffsets(ALL_INDEXES)).containsOnly(1L);
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("existing", "member")))
+                .isEqualTo(Errors.NONE);
+
+        fixture.deleteTopic("wide");
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("new", "member")))
+                .isEqualTo(Errors.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesFirstMembersBeforeMembersOfRunningGroups(boolean classic) {
+        int groupCount =
+                countAccepted(index -> joinGroup(classic, "group-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED);
+        assertThat(fixture.listGroups()).hasSize(groupCount + 1);
+        assertThat(countAccepted(
+                        index -> joinGroup(classic, "group-0", "member-" + index), Errors.GROUP_MAX_SIZE_REACHED))
+                .isGreaterThan(20);
+
+        fixture.simulation.runForMs(2_000_000);
+        assertThat(fixture.listGroups()).extracting(ListedGroup::groupId).containsExactly("existing");
+        assertThat(countAccepted(index -> joinGroup(classic, "group-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED))
+                .isEqualTo(groupCount);
+        assertThat(fixture.getCount("group_resets_total")).isZero();
+    }
+
+    @Test
+    void resetsGroupWhoseAssignmentExceedsLimitAndKeepsItsOffsets() {
+        ConsumerGroupHeartbeatRequestData request = CoordinatorFixture.createJoin("existing", "member");
+        request.setMemberEpoch(fixture.callHeartbeat(request).memberEpoch());
+        fixture.createTopic("events", 10_000);
+        fixture.simulation.runForMs(1_000);
+
+        assertThat(fixture.getHeartbeatError(request)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+        assertThat(fixture.listGroups()).extracting(ListedGroup::groupState).containsExactly("Empty");
+        assertThat(existing.fetchOffsets()).hasSize(1_000);
+    }
+
+    @Test
+    void resetsOnlyGroupWhoseRecordsCannotBeReplayed() {
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("other", "member"));
+        ByteArrayOutputStream payload = new ByteArrayOutputStream();
+        for (String memberId : List.of("first", "second")) {
+            ConsumerGroupMember owner = new ConsumerGroupMember.Builder(memberId)
+                    .setMemberEpoch(1)
+                    .setAssignedPartitions(Map.of(wideId, Map.of(0, 1)))
+                    .build();
+            OffsetsLogFormat.encodeRecord(
+                    GroupCoordinatorRecordHelpers.newConsumerGroupMemberSubscriptionRecord("existing", owner), payload);
+            OffsetsLogFormat.encodeRecord(
+                    GroupCoordinatorRecordHelpers.newConsumerGroupCurrentAssignmentRecord("existing", owner), payload);
+        }
+        OffsetsLogFormat.encodeBatches(payload.toByteArray(), 1_000_000, 0).forEach(fixture.log::appendBatch);
+
+        for (int round = 0; round < 2; round++) {
+            fixture.restartBroker();
+            assertThat(fixture.listGroups())
+                    .extracting(group -> group.groupId() + " " + group.groupState())
+                    .containsExactlyInAnyOrder("existing Empty", "other Stable");
+            assertThat(existing.fetchOffsets()).hasSize(1_000);
+        }
+    }
+
+    @Test
+    void boundsResponseThatRepeatsGroupOrPartition() {
+        assertThat(fixture.awaitResponse(existing.sendCommit(createCommitWithMetadata(500), 9)))
+                .isEqualTo(Errors.NONE);
+        OffsetFetchRequestGroup group =
+                new OffsetFetchRequestGroup().setGroupId("existing").setTopics(null);
+
+        OffsetFetchResponseData response =
+                fixture.call(new OffsetFetchRequestData().setGroups(Collections.nCopies(50_000, group)), 9);
+        assertThat(response.groups())
+                .hasSize(50_000)
+                .filteredOn(result -> result.errorCode() == 0)
+                .hasSizeBetween(1, 20);
+        assertThat(existing.fetchOffsets(new int[50_000])).containsExactly(2L);
+    }
+
+    @Test
+    void refusesOversizedGroupIdAndSubscription() {
+        assertThat(createClient("x".repeat(513)).commitOffset(1, 0)).isEqualTo(Errors.INVALID_GROUP_ID);
+        assertThat(createClient("x".repeat(512)).commitOffset(1, 0)).isEqualTo(Errors.NONE);
+        ClassicMember member = new ClassicMember(fixture, 9);
+        member.topicNames = Collections.nCopies(EmbeddedProtocol.MAX_NAME_COUNT + 1, "");
+        assertThat(fixture.awaitResponse(member.sendJoin()).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
+    }
+
+    private OffsetCommitRequestData createCommitWithMetadata(int metadataLength) {
+        OffsetCommitRequestData request = existing.createCommit(2, ALL_INDEXES);
+        request.topics()
+                .getFirst()
+                .partitions()
+                .forEach(partition -> partition.setCommittedMetadata("x".repeat(metadataLength)));
+        return request;
+    }
+
+    /** A classic join that waits for the rebalance counts as accepted. */
+    private Errors joinGroup(boolean classic, String groupId, String memberId) {
+        if (!classic) {
+            return fixture.getHeartbeatError(CoordinatorFixture.createJoin(groupId, memberId));
+        }
+        ClassicMember member = new ClassicMember(fixture, 3);
+        member.groupId = groupId;
+        CompletableFuture<JoinGroupResponseData> response = member.sendJoin();
+        fixture.simulation.runForMs(20);
+        return Errors.forCode(response.getNow(new JoinGroupResponseData()).errorCode());
+    }
+
+    private OffsetClient createClient(String groupId) {
+        return new OffsetClient(fixture, groupId, "wide", wideId);
+    }
+
+    private static int countAccepted(IntFunction<Errors> request, Errors expectedRefusal) {
+        for (int index = 0; index < 1_000; index++) {
+            Errors error = request.apply(index);
+            if (error != Errors.NONE) {
+                assertThat(error).isEqualTo(expectedRefusal);
+                return index;
+            }
+        }
+        throw new AssertionError("no request was refused");
+    }
+}

@@ -1,0 +1,165 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A classic group's partitions have exactly one owner while it migrates to KIP-848. */
+class ProtocolUpgradeTest {
+    private static final List<String> TOPICS = List.of("events");
+
+    private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
+    private final SimulatedGroup consumers = new SimulatedGroup(fixture, ClassicMember.GROUP_ID);
+    private final ClassicMember first = new ClassicMember(fixture, 9);
+    private final ClassicMember second = new ClassicMember(fixture, 9);
+
+    @BeforeEach
+    void createTopic() {
+        fixture.createTopic("events", 6);
+    }
+
+    @AfterEach
+    void checkErrorCount() {
+        assertThat(fixture.getCount("group_unexpected_errors_total")).isZero();
+    }
+
+    @Test
+    void withholdsPartitionsOfCooperativeMemberAfterInterruptedRebalance() {
+        formGroup(_ -> List.of(0, 1, 2, 3, 4, 5), first);
+        var _ = second.sendJoin();
+        fixture.simulation.runForMs(100);
+        fixture.awaitResponse(first.sendJoin());
+        // Before the leader's SyncGroup, which makes Kafka forget all assignments.
+        second.leaveGroup();
+
+        SimulatedGroup.Member consumer = consumers.addMember(TOPICS);
+        fixture.simulation.runForMs(3_000);
+        assertThat(consumer.partitions).isEmpty();
+
+        reconcileMembers(consumer, first);
+    }
+
+    @Test
+    void withholdsPartitionsThatCooperativeRebalanceIsMoving() {
+        formGroup(_ -> List.of(0, 1, 2, 3, 4, 5), first);
+        first.assignor = _ -> List.of(0);
+        fixture.awaitResponse(first.joinAndSync());
+
+        SimulatedGroup.Member consumer = consumers.addMember(TOPICS);
+        fixture.simulation.runForMs(3_000);
+        assertThat(consumer.partitions).isEmpty();
+
+        reconcileMembers(consumer, first);
+    }
+
+    @Test
+    void migratesGroupWithPartitionsThatAreAssignedTwiceOrDoNotExist() {
+        formGroup(_ -> List.of(0, 1, 2, 3, 4, 5, 6, -1), first, second);
+        first.ownedPartitions = List.of();
+        second.ownedPartitions = List.of();
+
+        reconcileMembers(
+                consumers.addMember(
+                        request -> request.setSubscribedTopicNames(TOPICS).setServerAssignor("uniform")),
+                first,
+                second);
+    }
+
+    @Test
+    void assignsUnownedPartitionsWhenStaticMemberChangesProtocol() {
+        first.instanceId = "host-1";
+        formGroup(_ -> List.of(0), first);
+
+        consumers.addMember(request -> request.setSubscribedTopicNames(TOPICS).setInstanceId("host-1"));
+        consumers.awaitBalance(6, 3_000);
+    }
+
+    @Test
+    void replacesStaticMemberDuringFirstRebalance() {
+        first.instanceId = "host-1";
+        var _ = first.sendJoin();
+        fixture.simulation.runForMs(100);
+
+        consumers.addMember(request -> request.setSubscribedTopicNames(TOPICS).setInstanceId("host-1"));
+        consumers.awaitBalance(6, 3_000);
+    }
+
+    @Test
+    void acceptsSyncWithProtocolThatClassicGroupSelected() {
+        first.protocolNames = List.of("sticky", "range");
+        second.instanceId = "host-2";
+        formGroup(memberId -> memberId.equals(first.memberId) ? List.of(0, 1, 2) : List.of(3, 4, 5), first, second);
+        consumers.addMember(request -> request.setSubscribedTopicNames(TOPICS).setInstanceId("host-2"));
+        consumers.awaitBalance(3, 3_000);
+
+        SyncGroupResponseData response = fixture.awaitResponse(first.sendSync(new JoinGroupResponseData()));
+        assertThat(response.errorCode()).isZero();
+        assertThat(response.protocolName()).isEqualTo("range");
+    }
+
+    @Test
+    void leavesGroupWithMalformedSubscriptionUnchanged() {
+        first.subscriptionOverride = new byte[1];
+        formGroup(_ -> List.of(0, 7), first);
+
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin(ClassicMember.GROUP_ID, "new")))
+                .isEqualTo(Errors.GROUP_ID_NOT_FOUND);
+        assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void rebalancesAfterFailoverDuringMigrationToClassicProtocol() {
+        formGroup(_ -> List.of(0, 1, 2, 3, 4, 5), first);
+        SimulatedGroup.Member consumer = consumers.addMember(TOPICS);
+        reconcileMembers(consumer, first);
+
+        consumer.leaveGroup(-1);
+        fixture.failOver();
+        fixture.simulation.runForMs(100);
+
+        assertThat(fixture.listGroups()).extracting(ListedGroup::groupType).containsExactly("classic");
+        assertThat(first.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(fixture.awaitResponse(first.sendJoin()).members()).hasSize(1);
+    }
+
+    private void formGroup(Function<String, List<Integer>> assignor, ClassicMember... members) {
+        Stream.of(members)
+                .map(member -> {
+                    member.assignor = assignor;
+                    return member.joinAndSync().thenAccept(partitions -> member.ownedPartitions = partitions);
+                })
+                .toList()
+                .forEach(fixture::awaitResponse);
+    }
+
+    /** Lets the classic members rejoin on request. No partition may have two owners, and each ends with one. */
+    private void reconcileMembers(SimulatedGroup.Member consumer, ClassicMember... members) {
+        List<Integer> ownedIndexes = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            fixture.simulation.runForMs(200);
+            ownedIndexes.clear();
+            consumer.partitions.forEach(partition -> ownedIndexes.add(partition.index()));
+            Stream.of(members)
+                    .forEach(member ->
+                            member.ownedPartitions.forEach(partition -> ownedIndexes.add(partition.partition())));
+            assertThat(ownedIndexes).doesNotHaveDuplicates();
+            for (ClassicMember member : members) {
+                if (member.sendHeartbeat() != Errors.NONE) {
+                    member.ownedPartitions = fixture.awaitResponse(member.joinAndSync());
+                }
+            }
+        }
+        assertThat(ownedIndexes).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
+        assertThat(consumer.partitions).hasSize(6 / (members.length + 1));
+    }
+}
