@@ -1,11 +1,15 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.PartitionId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The WAL files that one checkpoint adopts, and the batches that stay in them. Immutable. */
@@ -31,19 +35,17 @@ final class AdoptionPlan {
         this.minBatchBytes = minBatchBytes;
     }
 
-    /** Selects among {@code fullFiles}, which are sorted by address, those that mostly hold large batches of {@code logs}. */
+    /** Selects among {@code fullFiles}, which are sorted by address, those that mostly hold large batches of {@code logs}. They get consecutive IDs. */
     static AdoptionPlan selectFiles(
-            List<WalFile> fullFiles, List<LogBatches> logs, AdoptionSettings settings, long checkpointNumber) {
-        List<Extent> candidates = new ArrayList<>();
-        for (WalFile file : fullFiles) {
-            candidates.add(new Extent((checkpointNumber << DataDirectory.FILE_COUNTER_BITS) + candidates.size(), file));
-        }
+            List<WalFile> fullFiles, List<LogBatches> logs, AdoptionSettings settings, long firstExtentId) {
+        List<Extent> candidates =
+                fullFiles.stream().map(file -> new Extent(0, file)).toList();
         Map<UUID, long[]> bytesByTopic =
                 new AdoptionPlan(candidates, Map.of(), settings.minBatchBytes()).sumLargeBatches(logs);
         List<Extent> selected = new ArrayList<>();
         Map<UUID, List<Extent>> extentsByTopic = new HashMap<>();
         for (int index = 0; index < candidates.size(); index++) {
-            Extent extent = candidates.get(index);
+            Extent extent = new Extent(firstExtentId + selected.size(), fullFiles.get(index));
             long capacityBytes = extent.walFile().capacityBytes();
             List<UUID> topicIds = new ArrayList<>();
             long referencedBytes = 0;
@@ -61,6 +63,33 @@ final class AdoptionPlan {
             }
         }
         return new AdoptionPlan(List.copyOf(selected), extentsByTopic, settings.minBatchBytes());
+    }
+
+    /**
+     * Returns the logs whose batches must be copied. A segment keeps every extent from its first to its last, so a topic with
+     * rare bursts would keep the other topics' files between them. The topic's minimum share therefore also applies to that whole range.
+     */
+    static Set<PartitionId> findExcludedLogs(List<LogImage> logs, long nextExtentId, long extentBytes) {
+        Map<UUID, List<LogImage>> logsByTopic = logs.stream()
+                .filter(image -> endsWithExtentRange(image.storedLog().segments()))
+                .collect(Collectors.groupingBy(image -> image.partitionId().topicId()));
+        Set<PartitionId> excluded = new HashSet<>();
+        for (List<LogImage> topicLogs : logsByTopic.values()) {
+            for (LogImage image : topicLogs) {
+                Segment last = image.storedLog().segments().getLast();
+                long coveredBytes = (nextExtentId - last.getFirstExtentId()) * extentBytes;
+                if (last.referencedBytes() * topicLogs.size() * MIN_TOPIC_SHARE_DIVISOR < coveredBytes) {
+                    excluded.add(image.partitionId());
+                }
+            }
+        }
+        return excluded;
+    }
+
+    private static boolean endsWithExtentRange(List<Segment> segments) {
+        return !segments.isEmpty()
+                && segments.getLast().getFormatVersion() > 1
+                && segments.getLast().hasExtents();
     }
 
     /** Returns the part of the plan that applies to the logs of one topic. */

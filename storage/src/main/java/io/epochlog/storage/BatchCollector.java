@@ -10,6 +10,7 @@ final class BatchCollector {
     private final long endOffset;
     private final int maxBytes;
     private final List<Part> parts = new ArrayList<>();
+    private final List<AppendTime> appendTimes = new ArrayList<>();
     private int totalBytes;
 
     /** Batches that are already read, and the references that follow them. */
@@ -27,6 +28,7 @@ final class BatchCollector {
 
     /** Returns whether the limits admit the whole rest of {@code content}, which stays valid until {@link #readResult}. */
     boolean addChunk(ChunkContent content) {
+        appendTimes.addAll(content.appendTimes());
         ByteBuffer bytes = content.bytes();
         int first = content.getFirstPosition();
         while (BatchHeader.getEndOffset(bytes, first) <= offset) {
@@ -49,6 +51,20 @@ final class BatchCollector {
             parts.add(new Part(bytes.slice(first, content.referenced() ? 0 : end - first), references));
         }
         return !content.hasBatchAt(end);
+    }
+
+    /** Returns the stamps that the chunks hold for the result, which ends at {@code resultEndOffset}. */
+    List<AppendTime> listAppendTimes(long resultEndOffset) {
+        List<AppendTime> runs = new ArrayList<>();
+        for (AppendTime run : appendTimes) {
+            if (run.endOffset() > offset && (runs.isEmpty() || runs.getLast().endOffset() < resultEndOffset)) {
+                if (!runs.isEmpty() && runs.getLast().timeMs() == run.timeMs()) {
+                    runs.removeLast();
+                }
+                runs.add(new AppendTime(Math.min(run.endOffset(), resultEndOffset), run.timeMs()));
+            }
+        }
+        return runs;
     }
 
     /** Returns a heap copy. It ends before a damaged batch, which the next read reports. */

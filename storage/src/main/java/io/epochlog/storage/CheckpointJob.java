@@ -1,13 +1,14 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class CheckpointJob {
     private final StoreContext context;
     private final Checkpoint previous;
     private final CacheView view;
+    private final int featureVersion;
     private final long metadataIndex;
     private final boolean allPartitionsDamaged;
     private final List<PartitionId> damagedPartitions;
@@ -25,6 +27,11 @@ final class CheckpointJob {
     private final List<CapturedLog> capturedLogs = new ArrayList<>();
 
     private AdoptionPlan plan = AdoptionPlan.EMPTY;
+    private Set<PartitionId> excludedFromAdoption = Set.of();
+    private @Nullable Result result;
+
+    /** The new checkpoint, and the files that only the previous one needs. */
+    record Result(Checkpoint checkpoint, ObsoleteFiles obsoleteFiles) {}
 
     /** A log as of the checkpoint's WAL boundary. */
     static final class CapturedLog {
@@ -52,6 +59,7 @@ final class CheckpointJob {
         this.context = context;
         this.previous = previous;
         this.view = view;
+        featureVersion = state.getFeatureVersion();
         metadataIndex = state.getMetadataIndex();
         allPartitionsDamaged = state.areAllPartitionsDamaged();
         damagedPartitions = state.listDamagedPartitions();
@@ -73,16 +81,24 @@ final class CheckpointJob {
      * files always means damage.
      */
     AdoptionPlan planAdoption(List<WalFile> walFiles, WalCursor walCursor) {
+        long firstExtentId = featureVersion == FeatureVersion.V1
+                ? (previous.number() + 1) << DataDirectory.FILE_COUNTER_BITS
+                : Extent.FIRST_CONSECUTIVE_ID + previous.extentCount();
+        excludedFromAdoption = AdoptionPlan.findExcludedLogs(
+                capturedLogs.stream().map(captured -> captured.image).toList(),
+                firstExtentId,
+                context.settings().getSparseWalFileBytes());
         plan = AdoptionPlan.selectFiles(
                 walFiles.stream()
                         .filter(file -> file.getEndAddress() < walCursor.address())
                         .toList(),
                 capturedLogs.stream()
+                        .filter(captured -> !excludedFromAdoption.contains(captured.image.partitionId()))
                         .map(captured -> new AdoptionPlan.LogBatches(
                                 captured.image.partitionId().topicId(), captured.batches))
                         .toList(),
                 context.settings().adoption(),
-                previous.number() + 1);
+                firstExtentId);
         return plan;
     }
 
@@ -90,11 +106,17 @@ final class CheckpointJob {
     void writeLogs(DiskThreads.Worker worker, int firstIndex, int endIndex) throws IOException {
         for (CapturedLog captured : capturedLogs.subList(firstIndex, endIndex)) {
             if (captured.result == null) {
-                captured.result = new LogFlush(context, worker, captured.image, previous.number() + 1)
-                        .writeFiles(new SegmentAppender.Source(
-                                captured.batches,
-                                view,
-                                plan.selectForTopic(captured.image.partitionId().topicId())));
+                PartitionId partitionId = captured.image.partitionId();
+                AdoptionPlan logPlan = excludedFromAdoption.contains(partitionId)
+                        ? AdoptionPlan.EMPTY
+                        : plan.selectForTopic(partitionId.topicId());
+                captured.result = new LogFlush(
+                                context,
+                                worker,
+                                new SegmentPolicy(context.settings(), featureVersion),
+                                captured.image,
+                                previous.number() + 1)
+                        .writeFiles(new SegmentAppender.Source(captured.batches, view, logPlan));
             }
         }
     }
@@ -102,60 +124,70 @@ final class CheckpointJob {
     void syncLogs(int firstIndex, int endIndex) {
         for (CapturedLog captured : capturedLogs.subList(firstIndex, endIndex)) {
             captured.getResult().unsyncedPaths().forEach(path -> FileIo.syncPath(context.disk(), path));
+            captured.getResult()
+                    .unsyncedDirectories()
+                    .forEach(directory -> FileIo.syncDirectory(context.disk(), directory));
         }
     }
 
-    Checkpoint commitCheckpoint(WalCursor walCursor) throws IOException {
-        Map<PartitionId, LogImage> images = new LinkedHashMap<>();
-        previous.logs().forEach(image -> images.put(image.partitionId(), image));
-        deletedPartitions.forEach(images::remove);
-        capturedLogs.forEach(captured ->
-                images.put(captured.image.partitionId(), captured.getResult().image()));
-        Checkpoint checkpoint = new Checkpoint(
-                previous.number() + 1,
-                walCursor,
-                metadataIndex,
-                allPartitionsDamaged,
-                damagedPartitions,
-                List.copyOf(images.values()),
-                plan.getExtents(),
-                listReleasedSegments(images.values()));
+    Result commitCheckpoint(CheckpointWriter writer, WalCursor walCursor) throws IOException {
+        if (result == null) {
+            result = buildResult(walCursor);
+        }
         FileIo.syncDirectory(context.disk(), DataDirectory.LOGS);
-        Checkpoint.FORMAT.writeFile(context.disk(), DataDirectory.CHECKPOINT, checkpoint);
-        Extent.moveFiles(context.disk(), checkpoint.newExtents());
-        return checkpoint;
-    }
-
-    /**
-     * Returns the segments with references that were in the previous checkpoint or written for this one, are not in {@code
-     * images}, and still have a file. Blocks.
-     */
-    private List<ReleasedSegment> listReleasedSegments(Collection<LogImage> images) throws IOException {
-        Map<String, ReleasedSegment> released = new LinkedHashMap<>();
-        previous.releasedSegments().forEach(segment -> released.put(segment.getPath(), segment));
-        previous.logs()
-                .forEach(image -> addReferringSegments(
-                        image.partitionId(), image.storedLog().segments(), released));
-        capturedLogs.forEach(captured -> addReferringSegments(
-                captured.image.partitionId(), captured.getResult().droppedSegments(), released));
-        Map<String, ReleasedSegment> kept = new LinkedHashMap<>();
-        images.forEach(image ->
-                addReferringSegments(image.partitionId(), image.storedLog().segments(), kept));
-        List<ReleasedSegment> result = new ArrayList<>();
-        for (ReleasedSegment segment : released.values()) {
-            if (!kept.containsKey(segment.getPath()) && context.disk().exists(segment.getPath())) {
-                result.add(segment);
-            }
-        }
+        writer.writeCheckpoint(result.checkpoint());
+        Extent.moveFiles(context.disk(), result.checkpoint().newExtents());
         return result;
     }
 
-    private static void addReferringSegments(
-            PartitionId partitionId, List<Segment> segments, Map<String, ReleasedSegment> segmentsByPath) {
-        for (Segment segment : segments) {
-            if (!segment.extentIds().isEmpty()) {
-                segmentsByPath.put(segment.getPath(partitionId), new ReleasedSegment(partitionId, segment));
+    private Result buildResult(WalCursor walCursor) throws IOException {
+        Map<PartitionId, LogImage> images = new LinkedHashMap<>();
+        previous.logs().forEach(image -> images.put(image.partitionId(), image));
+        ObsoleteFiles obsoleteFiles = new ObsoleteFiles();
+        for (PartitionId partitionId : deletedPartitions) {
+            LogImage deleted = images.remove(partitionId);
+            if (deleted != null) {
+                obsoleteFiles.addDeletedLog(deleted);
             }
         }
+        for (CapturedLog captured : capturedLogs) {
+            LogImage image = captured.getResult().image();
+            obsoleteFiles.addChangedLog(
+                    images.put(image.partitionId(), image),
+                    captured.getResult().droppedSegments(),
+                    captured.getResult().listWrittenSnapshots(),
+                    image);
+        }
+        List<ReleasedSegment> releasedSegments = new ArrayList<>(listUndeletedSegments());
+        obsoleteFiles.getSegments().stream()
+                .filter(released -> released.segment().hasExtents())
+                .forEach(releasedSegments::add);
+        long extentCount = featureVersion == FeatureVersion.V1
+                ? 0
+                : previous.extentCount() + plan.getExtents().size();
+        return new Result(
+                new Checkpoint(
+                        previous.number() + 1,
+                        walCursor,
+                        metadataIndex,
+                        allPartitionsDamaged,
+                        damagedPartitions,
+                        List.copyOf(images.values()),
+                        plan.getExtents(),
+                        releasedSegments,
+                        featureVersion,
+                        extentCount),
+                obsoleteFiles);
+    }
+
+    /** {@link FileCleanup} deletes released segments in order, so this checks only up to the first that still exists. Blocks. */
+    private List<ReleasedSegment> listUndeletedSegments() throws IOException {
+        List<ReleasedSegment> segments = previous.releasedSegments();
+        int deletedCount = 0;
+        while (deletedCount < segments.size()
+                && !context.disk().exists(segments.get(deletedCount).getPath())) {
+            deletedCount++;
+        }
+        return segments.subList(deletedCount, segments.size());
     }
 }

@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
+import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,8 @@ final class Checkpointer {
     private final TailCache cache;
     private final WalWriter wal;
     private final CheckpointSchedule schedule;
+    private final CheckpointWriter writer;
+    private final FileCleanup cleanup;
     private final BiConsumer<LogState, DamagedDataException> damageHandler;
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
     private Checkpoint checkpoint;
@@ -32,7 +35,8 @@ final class Checkpointer {
             StoreContext context,
             StoreLoader loader,
             WalWriter wal,
-            BiConsumer<LogState, DamagedDataException> damageHandler) {
+            BiConsumer<LogState, DamagedDataException> damageHandler)
+            throws IOException {
         this.context = context;
         this.wal = wal;
         this.damageHandler = damageHandler;
@@ -40,6 +44,10 @@ final class Checkpointer {
         cache = loader.getCache();
         checkpoint = loader.getCheckpoint();
         schedule = new CheckpointSchedule(context, loader, wal);
+        writer = loader.createCheckpointWriter();
+        cleanup = new FileCleanup(context);
+        Checkpoint loaded = checkpoint;
+        context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }
 
     CheckpointSchedule getSchedule() {
@@ -64,6 +72,11 @@ final class Checkpointer {
                 startCheckpointIfDue();
             });
         }
+    }
+
+    /** Starts a checkpoint once the next WAL frame is durable, so that the directory soon has the new version's format. */
+    void requestMigration() {
+        cleanupDue = true;
     }
 
     /** Starts a checkpoint, or the next part of the running one, if it is due. */
@@ -96,7 +109,7 @@ final class Checkpointer {
             List<WalFile> walFiles = wal.listFiles();
             Runnable commit = () -> context.writeWithRetry(
                     writerThread,
-                    () -> job.commitCheckpoint(walCursor),
+                    () -> job.commitCheckpoint(writer, walCursor),
                     result -> completeCheckpoint(job, result, startNanos));
             context.writeWithRetry(writerThread, () -> job.planAdoption(walFiles, walCursor), _ -> {
                 pacer = new CheckpointPacer(context, job, dueFraction, commit);
@@ -105,8 +118,8 @@ final class Checkpointer {
         });
     }
 
-    private void completeCheckpoint(CheckpointJob job, Checkpoint result, long startNanos) {
-        checkpoint = result;
+    private void completeCheckpoint(CheckpointJob job, CheckpointJob.Result result, long startNanos) {
+        checkpoint = result.checkpoint();
         pacer = null;
         schedule.completeCheckpoint();
         for (CheckpointJob.CapturedLog captured : job.getCapturedLogs()) {
@@ -121,14 +134,14 @@ final class Checkpointer {
             }
             logsInCache.add(log);
         }
-        cache.setCheckpointedAddress(result.walCursor().address());
-        wal.releaseFiles(result);
+        cache.setCheckpointedAddress(checkpoint.walCursor().address());
+        wal.releaseFiles(checkpoint);
         logsInCache.removeIf(log -> {
             log.getCachedBatches().removeEvicted(schedule.getIndexStartAddress());
             log.getCachedBatches().releaseUnusedCapacity();
             return log.isDeleted() || log.getCachedBatches().getCount() == 0;
         });
-        context.threads().executeAfterReads(() -> new FileCleanup(context, result).freeSpace());
+        context.threads().executeAfterReads(() -> cleanup.freeSpace(result.checkpoint(), result.obsoleteFiles()));
         context.metrics().checkpoints.increment();
         context.metrics().checkpointDuration.recordNanos(context.loop().getMonotonicNanos() - startNanos);
         running = false;

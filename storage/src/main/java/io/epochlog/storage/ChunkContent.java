@@ -7,8 +7,10 @@ import java.util.List;
 /**
  * What follows the header of a segment's chunk: whole batches, or a {@link BatchReference} for each. Both forms hold
  * every batch header, which the methods address by its position in {@code bytes}.
+ *
+ * @param appendTimes the leader's stamps of all batches; empty in format 1
  */
-record ChunkContent(ByteBuffer bytes, boolean referenced) {
+record ChunkContent(ByteBuffer bytes, boolean referenced, List<AppendTime> appendTimes) {
     int getFirstPosition() {
         return referenced ? BatchReference.HEADER_POSITION : 0;
     }

@@ -1,10 +1,11 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.manifest.ManifestWriter;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -39,7 +40,8 @@ final class DataDirectory {
     /** Returns the identity of the directory, which is initialized if it is empty. */
     static DirectoryIdentity openDirectory(Disk disk, int nodeId, RandomGenerator random) throws IOException {
         List<String> foreignNames = disk.listDirectory("").stream()
-                .filter(name -> !EXPECTED_NAMES.contains(name))
+                .filter(name -> !EXPECTED_NAMES.contains(name)
+                        && !ManifestWriter.PATHS.contains(name.replace(TEMPORARY_SUFFIX, "")))
                 .limit(10)
                 .toList();
         if (!foreignNames.isEmpty()) {
@@ -63,7 +65,7 @@ final class DataDirectory {
         }
         FileIo.syncDirectory(disk, "");
         if (!initialized) {
-            Checkpoint.FORMAT.writeFile(disk, CHECKPOINT, Checkpoint.EMPTY);
+            Checkpoint.FORMAT.writeFile(disk, CHECKPOINT, Checkpoint.createEmpty(FeatureVersion.V1));
         }
         // Also restores a damaged copy, since nothing else ever rewrites this file.
         if (!initialized || !disk.readFile(IDENTITY).equals(DirectoryIdentity.FORMAT.encodeValue(identity, 0))) {
@@ -83,33 +85,18 @@ final class DataDirectory {
         }
     }
 
+    /** Returns the directory of the partition's segments in format 2. */
+    static String getPartitionDirectory(PartitionId partitionId) {
+        return LOGS + "/" + partitionId;
+    }
+
     static String getLogFilePath(PartitionId partitionId, long fileId, String extension) {
         return LOGS + "/" + partitionId + "." + Long.toHexString(fileId) + "." + extension;
     }
 
     /** Returns the path under which a copy of {@code path} is quarantined; {@code label} makes it unique. */
     static String getQuarantinePath(String path, String label) {
-        return QUARANTINE + "/" + label + "." + path.substring(path.lastIndexOf('/') + 1);
-    }
-
-    /** Returns the files of logs that {@code checkpoint} does not name, among those created up to {@code maxNumber}. */
-    static List<String> listUnusedFiles(Disk disk, Checkpoint checkpoint, long maxNumber) throws IOException {
-        Set<String> usedPaths = new HashSet<>();
-        checkpoint.collectExtentIds().forEach(extentId -> usedPaths.add(Extent.getPath(extentId)));
-        checkpoint.releasedSegments().forEach(released -> usedPaths.add(released.getPath()));
-        for (LogImage image : checkpoint.logs()) {
-            usedPaths.addAll(image.storedLog().listPaths(image.partitionId()));
-        }
-        return disk.listDirectory(LOGS).stream()
-                .map(name -> LOGS + "/" + name)
-                .filter(path -> !usedPaths.contains(path) && isCreatedBy(path, maxNumber))
-                .toList();
-    }
-
-    private static boolean isCreatedBy(String path, long maxNumber) {
-        String[] parts = path.split("\\.", -1);
-        return parts.length == 3
-                && parts[1].matches("[0-9a-f]{1,15}")
-                && Long.parseLong(parts[1], 16) >>> FILE_COUNTER_BITS <= maxNumber;
+        return QUARANTINE + "/" + label + "."
+                + path.substring(path.indexOf('/') + 1).replace('/', '.');
     }
 }

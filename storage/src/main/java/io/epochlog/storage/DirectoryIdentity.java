@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record DirectoryIdentity(
         int nodeId, UUID directoryId, @Nullable UUID clusterId) {
     static final MirroredRecord<DirectoryIdentity> FORMAT =
-            new MirroredRecord<>(0x454C4944, Codec.deriveFrom(DirectoryIdentity.class));
+            new MirroredRecord<>(0x454C4944, 1, Codec.deriveFrom(DirectoryIdentity.class));
 
     /** Returns the value that binds WAL checksums to this directory. */
     long getChecksumSalt() {

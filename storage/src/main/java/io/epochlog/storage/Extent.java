@@ -9,8 +9,24 @@ import java.util.List;
  * instead of copying them. It moves only after that checkpoint is durable, because the previous one replays it.
  */
 public record Extent(long fileId, WalFile walFile) {
+    /** From feature version 2, IDs are consecutive from this one, so that two IDs describe the extents of a segment. Earlier IDs are lower. */
+    static final long FIRST_CONSECUTIVE_ID = 1L << 60;
+
+    static final String DIRECTORY_PREFIX = DataDirectory.LOGS + "/extents-";
+
+    /** A month of large batches has two million extents, so each 4,096 get a directory. */
+    private static final int DIRECTORY_SHIFT = 12;
+
     static String getPath(long fileId) {
-        return DataDirectory.LOGS + "/wal." + Long.toHexString(fileId) + ".extent";
+        return fileId < FIRST_CONSECUTIVE_ID
+                ? DataDirectory.LOGS + "/wal." + Long.toHexString(fileId) + ".extent"
+                : getDirectory(fileId) + "/" + Long.toHexString(fileId - FIRST_CONSECUTIVE_ID) + ".extent";
+    }
+
+    static String getDirectory(long fileId) {
+        return fileId < FIRST_CONSECUTIVE_ID
+                ? DataDirectory.LOGS
+                : DIRECTORY_PREFIX + Long.toHexString((fileId - FIRST_CONSECUTIVE_ID) >> DIRECTORY_SHIFT);
     }
 
     /** Moves the WAL files of {@code extents} durably. Blocks; after an {@link IOException} it can be repeated. */
@@ -18,6 +34,15 @@ public record Extent(long fileId, WalFile walFile) {
         if (extents.isEmpty()) {
             return;
         }
+        List<String> directories = extents.stream()
+                .map(extent -> getDirectory(extent.fileId()))
+                .distinct()
+                .toList();
+        for (String directory : directories) {
+            disk.createDirectories(directory);
+        }
+        // A power loss must not remove a directory together with the files that have moved there.
+        FileIo.syncDirectory(disk, DataDirectory.LOGS);
         for (Extent extent : extents) {
             if (disk.exists(getPath(extent.fileId()))) {
                 disk.delete(extent.walFile().getPath());
@@ -25,7 +50,9 @@ public record Extent(long fileId, WalFile walFile) {
                 disk.rename(extent.walFile().getPath(), getPath(extent.fileId()));
             }
         }
-        FileIo.syncDirectory(disk, DataDirectory.LOGS);
+        for (String directory : directories) {
+            FileIo.syncDirectory(disk, directory);
+        }
         FileIo.syncDirectory(disk, DataDirectory.WAL);
     }
 }

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  * retried. A failed sync throws {@link UncheckedIOException}, which stops the process. A read that keeps failing is
  * damage. A file that cannot be opened for another reason throws {@link TransientReadException}.
  */
-final class FileIo {
+public final class FileIo {
     static final int FORMAT_VERSION = 1;
 
     private static final int READ_ATTEMPT_COUNT = 3;
@@ -30,7 +30,7 @@ final class FileIo {
         return describeUnknownVersion(formatVersion, FORMAT_VERSION);
     }
 
-    static String describeUnknownVersion(int formatVersion, int latestVersion) {
+    public static String describeUnknownVersion(int formatVersion, int latestVersion) {
         return "has formatVersion=" + formatVersion + ", but this release reads formatVersion=" + latestVersion;
     }
 
@@ -38,10 +38,10 @@ final class FileIo {
      * Names the cause for a block that failed verification. Another version counts as damage here, because the
      * checkpoint that names the file has this version.
      */
-    static String describeDamage(ByteBuffer block, int magic) {
+    static String describeDamage(ByteBuffer block, int magic, int latestVersion) {
         boolean hasHeader = block.limit() >= 2 * Integer.BYTES && block.getInt(0) == magic;
-        return hasHeader && block.getInt(4) != FORMAT_VERSION
-                ? describeUnknownVersion(block.getInt(4))
+        return hasHeader && block.getInt(4) > latestVersion
+                ? describeUnknownVersion(block.getInt(4), latestVersion)
                 : "fails its checksum";
     }
 
@@ -50,14 +50,22 @@ final class FileIo {
     }
 
     /** Returns the CRC-32C of {@code salt} and the remaining bytes of {@code bytes}, whose position does not change. */
-    static int computeChecksum(long salt, ByteBuffer bytes) {
+    public static int computeChecksum(long salt, ByteBuffer bytes) {
         CRC32C checksum = new CRC32C();
         checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(salt).array());
         checksum.update(bytes.duplicate());
         return (int) checksum.getValue();
     }
 
-    static void syncFile(DiskFile file, String path) {
+    /** Returns a copy of the remaining bytes of {@code parts}, whose positions do not change. */
+    public static ByteBuffer concatenateBuffers(List<ByteBuffer> parts) {
+        ByteBuffer content = ByteBuffer.allocate(
+                parts.stream().mapToInt(ByteBuffer::remaining).sum());
+        parts.forEach(part -> content.put(part.duplicate()));
+        return content.flip();
+    }
+
+    public static void syncFile(DiskFile file, String path) {
         try {
             file.sync();
         } catch (IOException e) {
@@ -73,7 +81,7 @@ final class FileIo {
         }
     }
 
-    static void syncDirectory(Disk disk, String directory) {
+    public static void syncDirectory(Disk disk, String directory) {
         try {
             disk.syncDirectory(directory);
         } catch (IOException e) {
@@ -108,7 +116,7 @@ final class FileIo {
     }
 
     /** Reads until {@code target} is full or the file ends, and flips it. Never creates the file. */
-    static ByteBuffer readRange(Disk disk, String path, boolean direct, ByteBuffer target, long position)
+    public static ByteBuffer readRange(Disk disk, String path, boolean direct, ByteBuffer target, long position)
             throws DamagedDataException {
         try (DiskFile file = openExisting(disk, path, direct)) {
             return readOpenFile(file, path, target, position);
@@ -117,7 +125,7 @@ final class FileIo {
         }
     }
 
-    static DiskFile openExisting(Disk disk, String path, boolean direct) throws DamagedDataException {
+    public static DiskFile openExisting(Disk disk, String path, boolean direct) throws DamagedDataException {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 return disk.openForReading(path, direct);

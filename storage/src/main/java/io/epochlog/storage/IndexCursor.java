@@ -2,5 +2,5 @@ package io.epochlog.storage;
 
 /** A boundary between the entries of an index file, and the chained checksum of all entries before it. */
 public record IndexCursor(int position, int checksum) {
-    static final IndexCursor START = new IndexCursor(0, 0);
+    public static final IndexCursor START = new IndexCursor(0, 0);
 }

@@ -5,7 +5,9 @@ import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,29 +18,40 @@ import org.jspecify.annotations.Nullable;
 final class LogFlush {
     private static final int ESTIMATED_ENTRIES_PER_BLOCK = 200;
     private static final int MAX_SNAPSHOT_INTERVAL_FACTOR = 16;
-    private static final int SEGMENTS_PER_RETAINED_LOG = 4;
-
-    /** Creating and deleting a segment's three files costs several times as much as extending it, so none is tiny. */
-    private static final int MIN_SEGMENT_DIVISOR = 64;
 
     private final StoreContext context;
     private final DiskThreads.Worker worker;
+    private final SegmentPolicy policy;
     private final LogImage image;
     private final PartitionId partitionId;
     private final List<String> unsyncedPaths = new ArrayList<>();
+    private final Set<String> unsyncedDirectories = new LinkedHashSet<>();
     private final List<Segment> droppedSegments = new ArrayList<>();
     private StoredLog log;
     private long nextFileId;
     private @Nullable DamagedDataException damage;
 
-    /** The new image, the files to sync before it is durable, the expired segments, and any damage that prevented an optional step. */
+    /** The new image, the files and directories to sync before it is durable, the expired segments, and any damage that prevented an optional step. */
     record Result(
             LogImage image,
             List<String> unsyncedPaths,
+            Set<String> unsyncedDirectories,
             List<Segment> droppedSegments,
-            @Nullable DamagedDataException damage) {}
+            @Nullable DamagedDataException damage) {
+        List<String> listWrittenSnapshots() {
+            return unsyncedPaths.stream()
+                    .filter(path -> path.endsWith(".producers"))
+                    .toList();
+        }
+    }
 
-    LogFlush(StoreContext context, DiskThreads.Worker worker, LogImage image, long checkpointNumber) {
+    LogFlush(
+            StoreContext context,
+            DiskThreads.Worker worker,
+            SegmentPolicy policy,
+            LogImage image,
+            long checkpointNumber) {
+        this.policy = policy;
         this.context = context;
         this.worker = worker;
         this.image = image;
@@ -69,6 +82,7 @@ final class LogFlush {
         return new Result(
                 new LogImage(partitionId, image.logStartOffset(), image.highWatermark(), image.history(), log),
                 unsyncedPaths,
+                unsyncedDirectories,
                 droppedSegments,
                 damage);
     }
@@ -94,11 +108,12 @@ final class LogFlush {
     }
 
     private void dropExpiredSegments() throws IOException, DamagedDataException {
-        List<Segment> keptSegments = List.copyOf(log.listSegmentsFrom(image.logStartOffset()));
-        int droppedCount = log.segments().size() - keptSegments.size();
+        int droppedCount = log.segments().size()
+                - log.listSegmentsFrom(image.logStartOffset()).size();
         if (droppedCount == 0) {
             return;
         }
+        List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);
         RetentionMark start = log.segments().get(droppedCount - 1).marks().getLast();
         ProducerSnapshot snapshot = writeSnapshot(start.offset(), IndexCursor.START, encodeProducers(start.offset()));
         List<EpochEntry> epochs = log.batchEpochs();
@@ -116,14 +131,16 @@ final class LogFlush {
 
     /** Writes batches from {@code firstIndex} on to one segment, and returns the index of the first that remains. */
     private int appendToSegment(SegmentAppender.Source source, int firstIndex) throws IOException {
-        List<Segment> segments = new ArrayList<>(log.segments());
-        Segment segment =
-                canExtendLastSegment() ? segments.removeLast() : Segment.createEmpty(nextFileId++, log.getEndOffset());
+        boolean extending = policy.canExtendLastSegment(log, image.logStartOffset());
+        Segment segment = extending ? log.segments().getLast() : createSegment(source, firstIndex);
+        prepareDirectory(segment);
         List<EpochEntry> epochs = new ArrayList<>(log.batchEpochs());
         SegmentAppender appender = new SegmentAppender(context, worker.writeBuffer(), partitionId, segment, source);
-        int index = appender.appendBatches(firstIndex, epochs);
+        int index = appender.appendBatches(firstIndex, policy.getFullSizeBytes(), epochs);
         unsyncedPaths.add(segment.getPath(partitionId));
-        segments.add(appender.getSegment());
+        List<Segment> segments = extending
+                ? log.getSegmentList().replaceLastSegment(appender.getSegment())
+                : log.getSegmentList().appendSegment(appender.getSegment());
         log = new StoredLog(
                 log.start(),
                 segments,
@@ -134,18 +151,23 @@ final class LogFlush {
         return index;
     }
 
-    /** Once retention is active, segments stay small relative to the retained log, so that small limits free space. */
-    private boolean canExtendLastSegment() {
-        if (log.segments().isEmpty()) {
-            return false;
+    /** Returns an empty segment for the batches from {@code firstIndex} on. */
+    private Segment createSegment(SegmentAppender.Source source, int firstIndex) throws IOException {
+        CachedBatches batches = source.batches();
+        return policy.createSegment(
+                nextFileId++,
+                batches.getBaseOffset(firstIndex),
+                batches.getEndMark(firstIndex).appendTimeMs());
+    }
+
+    /** Also recreates a directory or segment file that was deleted meanwhile, so that new batches are stored and the earlier ones can be repaired. */
+    private void prepareDirectory(Segment segment) throws IOException {
+        if (segment.getFormatVersion() > 1
+                && (segment.sizeBytes() == 0 || !context.disk().exists(segment.getPath(partitionId)))) {
+            String directory = DataDirectory.getPartitionDirectory(partitionId);
+            context.disk().createDirectories(directory);
+            unsyncedDirectories.add(directory);
         }
-        Segment last = log.segments().getLast();
-        long logStartOffset = image.logStartOffset();
-        boolean largeForRetention = logStartOffset > 0
-                && last.isFull(context.settings().segmentBytes() / MIN_SEGMENT_DIVISOR)
-                && (last.endOffset() - last.baseOffset()) * SEGMENTS_PER_RETAINED_LOG
-                        > last.endOffset() - logStartOffset;
-        return !last.truncated() && !last.isFull(context.settings().segmentBytes()) && !largeForRetention;
     }
 
     private ByteBuffer encodeProducers(long offset) throws DamagedDataException {

@@ -9,4 +9,8 @@ public record LogImage(
         long logStartOffset,
         long highWatermark,
         List<EpochEntry> history,
-        StoredLog storedLog) {}
+        StoredLog storedLog) {
+    public LogImage withContent(List<EpochEntry> newHistory, StoredLog newStoredLog) {
+        return new LogImage(partitionId, logStartOffset, highWatermark, newHistory, newStoredLog);
+    }
+}

@@ -4,35 +4,24 @@ import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.function.Function;
 
 /**
  * The format of small values that cannot be rebuilt: two equal halves, each with magic number, version, checksum,
  * length and payload. Damage to one half loses nothing.
- *
- * @param olderDecoders the decoders of format version 1 and so on; {@code codec} has the next version
  */
-record MirroredRecord<T>(int magic, Codec<T> codec, List<Function<ByteBuffer, T>> olderDecoders) {
+record MirroredRecord<T>(int magic, int formatVersion, Codec<T> codec) {
     private static final int HEADER_BYTES = 16;
-
-    MirroredRecord(int magic, Codec<T> codec) {
-        this(magic, codec, List.of());
-    }
-
-    int getVersion() {
-        return olderDecoders.size() + 1;
-    }
 
     /** Returns an encoding of at least {@code minSizeBytes}. */
     ByteBuffer encodeValue(T value, int minSizeBytes) {
         ByteBuffer payload = codec.encode(value);
         int halfBytes = Math.max(minSizeBytes / 2, HEADER_BYTES + payload.remaining());
         ByteBuffer content = ByteBuffer.allocate(2 * halfBytes);
-        content.putInt(magic).putInt(getVersion());
-        content.putInt(FileIo.computeChecksum(getVersion(), payload));
+        content.putInt(magic).putInt(formatVersion);
+        content.putInt(FileIo.computeChecksum(formatVersion, payload));
         content.putInt(payload.remaining()).put(payload);
         return content.put(halfBytes, content, 0, halfBytes).clear();
     }
@@ -51,14 +40,12 @@ record MirroredRecord<T>(int magic, Codec<T> codec, List<Function<ByteBuffer, T>
             if (FileIo.computeChecksum(version, payload) != half.getInt(8)) {
                 continue;
             }
-            if (version < 1 || version > getVersion()) {
+            if (version != formatVersion) {
                 throw new OperatorException(
-                        "path=" + path + " " + FileIo.describeUnknownVersion(version, getVersion()));
+                        "path=" + path + " " + FileIo.describeUnknownVersion(version, formatVersion));
             }
             try {
-                return version == getVersion()
-                        ? codec.decode(payload)
-                        : olderDecoders.get(version - 1).apply(payload);
+                return codec.decode(payload);
             } catch (MalformedDataException e) {
                 throw new DamagedDataException("path=" + path + " is malformed", e);
             }
@@ -67,10 +54,10 @@ record MirroredRecord<T>(int magic, Codec<T> codec, List<Function<ByteBuffer, T>
     }
 
     T readFile(Disk disk, String path) throws DamagedDataException, IOException {
-        if (!disk.exists(path)) {
-            throw new DamagedDataException("path=" + path + " is missing");
+        try (DiskFile file = FileIo.openExisting(disk, path, false)) {
+            return decodeValue(
+                    FileIo.readOpenFile(file, path, ByteBuffer.allocate(Math.toIntExact(file.getSize())), 0), path);
         }
-        return decodeValue(disk.readFile(path), path);
     }
 
     void writeFile(Disk disk, String path, T value) throws IOException {

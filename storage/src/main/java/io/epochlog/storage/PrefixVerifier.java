@@ -24,7 +24,7 @@ final class PrefixVerifier {
                         partitionId,
                         verifier.verifiedOffset,
                         log.getEndOffset());
-                reader.scanChunks(partitionId, segment, null, (chunk, content) -> {
+                reader.scanChunks(partitionId, segment, (chunk, content) -> {
                     reader.getExtentReader()
                             .readVerified(
                                     content.listReferences(),

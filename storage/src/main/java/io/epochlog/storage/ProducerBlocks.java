@@ -69,7 +69,8 @@ final class ProducerBlocks {
                 || length <= 0
                 || length > BLOCK_BYTES - HEADER_BYTES
                 || block.getInt(8) != computeChecksum(block.slice(HEADER_BYTES, length), offset, index)) {
-            throw new DamagedDataException(description + " " + FileIo.describeDamage(block, MAGIC));
+            throw new DamagedDataException(
+                    description + " " + FileIo.describeDamage(block, MAGIC, FileIo.FORMAT_VERSION));
         }
         try {
             List<ProducerEntry> entries = new ArrayList<>();

@@ -93,7 +93,7 @@ final class QuarantineWriter {
         if (!disk.exists(source)) {
             return;
         }
-        List<BatchReference> references = segment.extentIds().isEmpty()
+        List<BatchReference> references = !segment.hasExtents()
                 ? List.of()
                 : context.threads()
                         .getMaintenanceWorker()

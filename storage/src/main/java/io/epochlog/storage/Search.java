@@ -3,11 +3,11 @@ package io.epochlog.storage;
 import java.util.function.IntPredicate;
 
 /** Binary search over indexes. */
-final class Search {
+public final class Search {
     private Search() {}
 
     /** Returns the length of the prefix of {@code [0, size)} that satisfies {@code condition}. */
-    static int countPrefix(int size, IntPredicate condition) {
+    public static int countPrefix(int size, IntPredicate condition) {
         int low = 0;
         int high = size;
         while (low < high) {

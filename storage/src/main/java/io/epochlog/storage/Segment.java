@@ -1,20 +1,24 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.Since;
+import io.epochlog.storage.segment.ExtentSet;
+import io.epochlog.storage.segment.SegmentDetails;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only file of chunks, and its index. Bytes past {@code sizeBytes} and batches from {@code endOffset} on are
- * not part of the log.
+ * A range of a log, and the append-only file of chunks that holds it. Bytes past {@code sizeBytes} and batches outside the
+ * range are not part of the log. Several {@link #slice slices} of a log can share a file.
  *
  * @param maxTimestampMs an upper bound of the record timestamps
- * @param truncated whether {@code endOffset} was lowered, after which nothing is appended
+ * @param truncated whether the range was narrowed, after which nothing is appended
  * @param marks ascending; the last is at {@code endOffset}
  * @param referencedBytes the size of the batches that are in extents
- * @param extentIds the file IDs of those extents, ascending
+ * @param extentIds in format 1 the file IDs of those extents, ascending; else empty
+ * @param details null in format 1, the format of release 0.1.0
  */
 public record Segment(
         long fileId,
@@ -26,20 +30,71 @@ public record Segment(
         boolean truncated,
         List<RetentionMark> marks,
         long referencedBytes,
-        List<Long> extentIds) {
-    private static final int MAX_MARK_COUNT = 16;
+        List<Long> extentIds,
+        @Since(2) @Nullable SegmentDetails details) {
+    /** Bounds the heap that the rebuild of an index takes. Only batches below about 400 bytes reach it. */
+    private static final int MAX_INDEX_BYTES = 32 << 20;
 
-    static Segment createEmpty(long fileId, long baseOffset) {
+    public Segment {
+        // Unmodifiable lists are the smallest, and a broker has 120,000 segments a month.
+        marks = List.copyOf(marks);
+        extentIds = List.copyOf(extentIds);
+    }
+
+    static Segment createEmpty(long fileId, long baseOffset, @Nullable SegmentDetails details) {
         return new Segment(
-                fileId, baseOffset, baseOffset, 0, IndexCursor.START, Long.MIN_VALUE, false, List.of(), 0, List.of());
+                fileId,
+                baseOffset,
+                baseOffset,
+                0,
+                IndexCursor.START,
+                Long.MIN_VALUE,
+                false,
+                List.of(),
+                0,
+                List.of(),
+                details);
+    }
+
+    /** Returns a range without a file, whose reads report damage. */
+    static Segment createMissing(long baseOffset, RetentionMark end, long maxTimestampMs) {
+        return new Segment(
+                0,
+                baseOffset,
+                end.offset(),
+                0,
+                IndexCursor.START,
+                maxTimestampMs,
+                true,
+                List.of(end),
+                0,
+                List.of(),
+                SegmentDetails.createEmpty(SegmentDetails.MISSING, 0, 0));
+    }
+
+    int getFormatVersion() {
+        return details == null ? 1 : 2;
+    }
+
+    boolean isMissing() {
+        return details != null && details.location() == SegmentDetails.MISSING;
     }
 
     String getPath(PartitionId partitionId) {
-        return DataDirectory.getLogFilePath(partitionId, fileId, "segment");
+        return getFilePath(partitionId, "segment");
     }
 
     String getIndexPath(PartitionId partitionId) {
-        return DataDirectory.getLogFilePath(partitionId, fileId, "index");
+        return getFilePath(partitionId, "index");
+    }
+
+    String getSummaryPath(PartitionId partitionId) {
+        return getFilePath(partitionId, "summary");
+    }
+
+    /** Returns the paths that the segment's files have if they exist. The segment file is the last. */
+    List<String> listPaths(PartitionId partitionId) {
+        return List.of(getSummaryPath(partitionId), getIndexPath(partitionId), getPath(partitionId));
     }
 
     long getChecksumSalt(PartitionId partitionId) {
@@ -47,70 +102,85 @@ public record Segment(
                 + fileId;
     }
 
-    boolean isFull(int fullSizeBytes) {
-        return sizeBytes + referencedBytes >= fullSizeBytes;
+    boolean isFull(long fullSizeBytes) {
+        return sizeBytes + referencedBytes >= fullSizeBytes || indexEnd.position() >= MAX_INDEX_BYTES;
     }
 
-    /** Returns the segment with one more chunk. A segment that reaches {@code fullSizeBytes} keeps only its last mark. */
+    boolean hasExtents() {
+        return details == null ? !extentIds.isEmpty() : details.hasExtents();
+    }
+
+    /** Requires {@link #hasExtents}. */
+    long getFirstExtentId() {
+        return details == null ? extentIds.getFirst() : details.firstExtentId();
+    }
+
+    /** Adds every extent that the segment may refer to. */
+    void addExtentsTo(ExtentSet extents) {
+        extentIds.forEach(extentId -> extents.addRange(extentId, extentId));
+        if (details != null && details.hasExtents()) {
+            extents.addRange(details.firstExtentId(), details.lastExtentId());
+        }
+    }
+
+    /** Returns the segment with one more chunk, whose {@code chunkExtentIds} are ascending. */
     Segment addChunk(
             SegmentIndex.Entry chunk,
-            Set<Long> chunkExtentIds,
-            IndexCursor newIndexEnd,
-            RetentionMark mark,
-            int fullSizeBytes) {
-        long newReferencedBytes = referencedBytes + (chunk.referenced() ? chunk.batchBytes() : 0);
-        List<RetentionMark> newMarks =
-                new ArrayList<>(chunk.getEndPosition() + newReferencedBytes < fullSizeBytes ? marks : List.of());
-        newMarks.add(mark);
-        if (newMarks.size() > MAX_MARK_COUNT) {
-            newMarks.remove(findDensestMark(newMarks));
-        }
+            List<Long> chunkExtentIds,
+            SegmentIndex.Builder index,
+            List<RetentionMark> newMarks) {
         return new Segment(
                 fileId,
                 baseOffset,
                 chunk.endOffset(),
                 chunk.getEndPosition(),
-                newIndexEnd,
+                index.getEnd(),
                 Math.max(maxTimestampMs, chunk.maxTimestampMs()),
                 false,
                 newMarks,
-                newReferencedBytes,
-                extentIds.containsAll(chunkExtentIds)
+                referencedBytes + (chunk.referenced() ? chunk.batchBytes() : 0),
+                details != null || extentIds.containsAll(chunkExtentIds)
                         ? extentIds
                         : Stream.concat(extentIds.stream(), chunkExtentIds.stream())
                                 .distinct()
-                                .toList());
+                                .toList(),
+                details == null ? null : details.addChunk(index.getSummary().getEnd(), chunkExtentIds));
+    }
+
+    Segment withMarks(List<RetentionMark> newMarks) {
+        return copyWith(baseOffset, truncated, newMarks);
     }
 
     Segment truncateTo(RetentionMark end) {
+        return slice(baseOffset, end);
+    }
+
+    /** Returns the part between two batch boundaries, with the same files. */
+    Segment slice(long newBaseOffset, RetentionMark end) {
         List<RetentionMark> newMarks = new ArrayList<>(marks);
-        newMarks.removeIf(mark -> mark.offset() >= end.offset());
+        newMarks.removeIf(mark -> mark.offset() <= newBaseOffset || mark.offset() >= end.offset());
         newMarks.add(end);
+        return copyWith(newBaseOffset, true, newMarks);
+    }
+
+    private Segment copyWith(long newBaseOffset, boolean newTruncated, List<RetentionMark> newMarks) {
         return new Segment(
                 fileId,
-                baseOffset,
-                end.offset(),
+                newBaseOffset,
+                newMarks.getLast().offset(),
                 sizeBytes,
                 indexEnd,
                 maxTimestampMs,
-                true,
+                newTruncated,
                 newMarks,
                 referencedBytes,
-                extentIds);
+                extentIds,
+                details);
     }
 
-    /** Returns the index of the inner mark whose neighbors are closest to each other. */
-    private static int findDensestMark(List<RetentionMark> marks) {
-        int densestIndex = 1;
-        long smallestSpan = Long.MAX_VALUE;
-        for (int index = 1; index < marks.size() - 1; index++) {
-            long span = marks.get(index + 1).cumulativeBytes()
-                    - marks.get(index - 1).cumulativeBytes();
-            if (span < smallestSpan) {
-                smallestSpan = span;
-                densestIndex = index;
-            }
-        }
-        return densestIndex;
+    private String getFilePath(PartitionId partitionId, String extension) {
+        return details == null
+                ? DataDirectory.getLogFilePath(partitionId, fileId, extension)
+                : DataDirectory.getPartitionDirectory(partitionId) + "/" + Long.toHexString(fileId) + "." + extension;
     }
 }

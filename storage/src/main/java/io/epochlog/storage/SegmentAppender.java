@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.segment.RetentionMarks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -17,6 +18,9 @@ final class SegmentAppender {
     /** A reference chunk takes a whole block, so it describes more bytes than another chunk holds. */
     private static final int REFERENCED_CHUNK_FACTOR = 8;
 
+    /** A rebuilt replica can pack days of a slow partition into one chunk, so retention needs marks inside it. */
+    private static final long MIN_MARK_INTERVAL_MS = 10_000;
+
     private final StoreContext context;
     private final AlignedBuffer writeBuffer;
     private final PartitionId partitionId;
@@ -27,6 +31,21 @@ final class SegmentAppender {
 
     /** One log's batches that are in no segment, and where their bytes are. */
     record Source(CachedBatches batches, CacheView view, AdoptionPlan plan) {
+        /** Returns a source of whole heap {@code batches} that begin at {@code start}. {@code appendTimes} cover them. */
+        static Source createFrom(RetentionMark start, ByteBuffer batches, List<AppendTime> appendTimes) {
+            ByteBuffer bytes = batches.slice();
+            CachedBatches index = new CachedBatches(start);
+            int runIndex = 0;
+            for (int position = 0; position < bytes.limit(); position += BatchHeader.getBatchSize(bytes, position)) {
+                while (appendTimes.get(runIndex).endOffset() <= index.getEndOffset()) {
+                    runIndex++;
+                }
+                index.addBatch(
+                        bytes, position, position, appendTimes.get(runIndex).timeMs());
+            }
+            return new Source(index, new CacheView(0, 1 << 30).addBlock(bytes), AdoptionPlan.EMPTY);
+        }
+
         boolean isReferenced(int index) {
             return plan.findExtent(batches, index) != null;
         }
@@ -39,7 +58,7 @@ final class SegmentAppender {
         this.partitionId = partitionId;
         this.segment = segment;
         this.source = source;
-        indexBuilder = new SegmentIndex.Builder(segment.indexEnd());
+        indexBuilder = SegmentIndex.Builder.createForAppend(segment);
         buffer = writeBuffer.reserveBytes(context.settings().cacheBlockBytes());
     }
 
@@ -48,21 +67,30 @@ final class SegmentAppender {
     }
 
     /**
-     * Writes batches from {@code firstIndex} on until the segment is full, and returns the index of the first that remains.
+     * Writes batches from {@code firstIndex} on until the segment has {@code fullSizeBytes}, and returns the index of the first that remains.
      * Adds each change of their leader epoch to {@code epochs}.
      */
-    int appendBatches(int firstIndex, List<EpochEntry> epochs) throws IOException {
+    int appendBatches(int firstIndex, int fullSizeBytes, List<EpochEntry> epochs) throws IOException {
         int index = firstIndex;
         try (DiskFile file = context.disk().openDirect(segment.getPath(partitionId))) {
-            while (index < source.batches().getCount()
-                    && !segment.isFull(context.settings().segmentBytes())) {
+            while (index < source.batches().getCount() && !segment.isFull(fullSizeBytes)) {
                 int endIndex = findChunkEnd(index);
                 addEpochs(appendChunk(file, index, endIndex), epochs);
                 index = endIndex;
             }
             writeBuffered(file);
         }
-        indexBuilder.writeFile(context.disk(), segment.getIndexPath(partitionId));
+        try (DiskFile file = context.disk().open(segment.getIndexPath(partitionId))) {
+            indexBuilder.writeTo(file);
+        }
+        if (!indexBuilder.getSummary().getBoundaries().isEmpty()) {
+            try (DiskFile file = context.disk().open(segment.getSummaryPath(partitionId))) {
+                indexBuilder.getSummary().writeTo(file);
+            }
+        }
+        if (segment.isFull(fullSizeBytes)) {
+            segment = segment.withMarks(RetentionMarks.selectForFullSegment(segment.marks()));
+        }
         return index;
     }
 
@@ -86,8 +114,13 @@ final class SegmentAppender {
         boolean referenced = source.isReferenced(firstIndex);
         int batchBytes = (int) (batches.getCumulativeBytes(endIndex) - batches.getCumulativeBytes(firstIndex));
         int contentBytes = referenced ? (endIndex - firstIndex) * BatchReference.SIZE_BYTES : batchBytes;
-        ByteBuffer chunk = reserveChunk(file, SegmentChunks.getChunkSize(contentBytes));
-        ChunkContent content = new ChunkContent(chunk.slice(SegmentChunks.HEADER_BYTES, contentBytes), referenced);
+        List<AppendTime> appendTimes = segment.getFormatVersion() == 1
+                ? List.of()
+                : batches.listAppendTimes(batches.getBaseOffset(firstIndex), batches.getBaseOffset(endIndex));
+        ByteBuffer trailer = SegmentChunks.encodeTrailer(appendTimes);
+        ByteBuffer chunk = reserveChunk(file, SegmentChunks.getChunkSize(contentBytes + trailer.limit()));
+        ChunkContent content =
+                new ChunkContent(chunk.slice(SegmentChunks.HEADER_BYTES, contentBytes), referenced, appendTimes);
         Set<Long> extentIds = new LinkedHashSet<>();
         if (referenced) {
             ByteBuffer target = content.bytes().duplicate();
@@ -100,15 +133,30 @@ final class SegmentAppender {
         } else {
             batches.copyBatches(source.view(), firstIndex, endIndex, content.bytes());
         }
-        SegmentChunks.completeChunk(chunk, content, segment.getChecksumSalt(partitionId), segment.sizeBytes());
-        SegmentIndex.Entry entry = SegmentIndex.describeChunk(segment.sizeBytes(), content);
-        segment = segment.addChunk(
-                entry,
-                extentIds,
-                indexBuilder.addEntry(entry),
-                batches.getEndMark(endIndex - 1),
-                context.settings().segmentBytes());
+        SegmentChunks.completeChunk(chunk, content, trailer, segment.getChecksumSalt(partitionId), segment.sizeBytes());
+        SegmentIndex.Entry entry = SegmentIndex.describeChunk(segment.sizeBytes(), chunk.capacity(), content);
+        indexBuilder.addEntry(entry);
+        segment = segment.addChunk(entry, List.copyOf(extentIds), indexBuilder, extendMarks(appendTimes, endIndex));
         return content;
+    }
+
+    /** Returns the segment's marks after the chunk with {@code appendTimes}, which ends before batch {@code endIndex}. */
+    private List<RetentionMark> extendMarks(List<AppendTime> appendTimes, int endIndex) {
+        CachedBatches batches = source.batches();
+        List<RetentionMark> marks = segment.marks();
+        int firstUnmarkedRun = 0;
+        for (int run = 1; run < appendTimes.size(); run++) {
+            if (appendTimes.get(run).timeMs()
+                            - appendTimes.get(firstUnmarkedRun).timeMs()
+                    >= MIN_MARK_INTERVAL_MS) {
+                marks = RetentionMarks.addMark(
+                        marks,
+                        batches.getEndMark(
+                                batches.findIndex(appendTimes.get(run - 1).endOffset() - 1)));
+                firstUnmarkedRun = run;
+            }
+        }
+        return RetentionMarks.addMark(marks, batches.getEndMark(endIndex - 1));
     }
 
     private ByteBuffer reserveChunk(DiskFile file, int chunkSize) throws IOException {

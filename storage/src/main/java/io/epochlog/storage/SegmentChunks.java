@@ -1,46 +1,89 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.codec.WireReader;
+import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The format of a segment's chunks: a header, a {@link ChunkContent}, and zeros up to a block boundary. The checksum covers the
- * batches' offsets and epochs, which their own CRC does not, and binds the chunk to its file and position.
+ * The format of a segment's chunks: a header, a payload, and zeros up to a block boundary. The payload is a {@link
+ * ChunkContent}'s bytes, and in format 2 a trailer with its append times. The checksum covers the batches' offsets and
+ * epochs, which their own CRC does not, and binds the chunk to its file and position.
  */
 final class SegmentChunks {
     static final int HEADER_BYTES = 16;
 
-    /** A reference chunk is one block. */
-    static final int MAX_REFERENCE_COUNT = (Disk.BLOCK_SIZE - HEADER_BYTES) / BatchReference.SIZE_BYTES;
+    private static final int MAX_APPEND_TIME_BYTES = 20;
+    private static final int MAX_EMPTY_TRAILER_BYTES = 9;
 
+    /** A reference chunk is one block. */
+    static final int MAX_REFERENCE_COUNT = (Disk.BLOCK_SIZE - HEADER_BYTES - MAX_EMPTY_TRAILER_BYTES)
+            / (BatchReference.SIZE_BYTES + MAX_APPEND_TIME_BYTES);
+
+    private static final int LATEST_VERSION = 2;
     private static final int BATCHES_MAGIC = 0x454C5347;
     private static final int REFERENCES_MAGIC = 0x454C5352;
+    private static final int VERSION_POSITION = 4;
     private static final int CHECKSUM_POSITION = 8;
     private static final int LENGTH_POSITION = 12;
     private static final byte[] PADDING = new byte[Disk.BLOCK_SIZE];
 
     private SegmentChunks() {}
 
-    static int getChunkSize(int contentBytes) {
-        return (int) FileIo.alignUp((long) HEADER_BYTES + contentBytes);
+    static int getChunkSize(int payloadBytes) {
+        return (int) FileIo.alignUp((long) HEADER_BYTES + payloadBytes);
     }
 
-    /** Adds header and padding to a chunk that already holds {@code content}. */
-    static void completeChunk(ByteBuffer chunk, ChunkContent content, long salt, int position) {
-        int contentBytes = content.bytes().limit();
+    /** Returns the trailer of a chunk, which ends with its own length. Without {@code appendTimes} there is none. */
+    static ByteBuffer encodeTrailer(List<AppendTime> appendTimes) {
+        if (appendTimes.isEmpty()) {
+            return ByteBuffer.allocate(0);
+        }
+        WireWriter writer = new WireWriter(32 + 4 * appendTimes.size()).writeLong(appendTimes.size());
+        AppendTime previous = new AppendTime(0, 0);
+        for (AppendTime run : appendTimes) {
+            writer.writeLong(run.endOffset() - previous.endOffset()).writeLong(run.timeMs() - previous.timeMs());
+            previous = run;
+        }
+        int sizeBytes = writer.getSize() + Integer.BYTES;
+        return ByteBuffer.allocate(sizeBytes)
+                .put(writer.toBuffer())
+                .putInt(sizeBytes)
+                .flip();
+    }
+
+    /** Adds header, {@code trailer} and padding to a chunk that already holds the bytes of {@code content}. */
+    static void completeChunk(ByteBuffer chunk, ChunkContent content, ByteBuffer trailer, long salt, int position) {
+        int payloadBytes = content.bytes().limit() + trailer.limit();
         chunk.putInt(0, content.referenced() ? REFERENCES_MAGIC : BATCHES_MAGIC)
-                .putInt(4, FileIo.FORMAT_VERSION)
-                .putInt(LENGTH_POSITION, contentBytes);
-        chunk.putInt(CHECKSUM_POSITION, computeChecksum(chunk, contentBytes, salt, position));
-        chunk.put(HEADER_BYTES + contentBytes, PADDING, 0, getChunkSize(contentBytes) - HEADER_BYTES - contentBytes);
+                .putInt(VERSION_POSITION, trailer.hasRemaining() ? LATEST_VERSION : 1)
+                .putInt(LENGTH_POSITION, payloadBytes)
+                .put(HEADER_BYTES + content.bytes().limit(), trailer, 0, trailer.limit());
+        chunk.putInt(CHECKSUM_POSITION, computeChecksum(chunk, payloadBytes, salt, position));
+        chunk.put(HEADER_BYTES + payloadBytes, PADDING, 0, getChunkSize(payloadBytes) - HEADER_BYTES - payloadBytes);
     }
 
-    /** Returns the length of the content according to the header, unverified, or -1 if there is no header. */
-    static int readContentBytes(ByteBuffer chunk) {
+    /** Returns the length of the payload according to the header, unverified, or -1 if there is no header. */
+    static int readPayloadBytes(ByteBuffer chunk) {
         boolean valid = chunk.limit() >= HEADER_BYTES
                 && (chunk.getInt(0) == BATCHES_MAGIC || hasReferences(chunk))
-                && chunk.getInt(4) == FileIo.FORMAT_VERSION;
+                && chunk.getInt(VERSION_POSITION) >= 1
+                && chunk.getInt(VERSION_POSITION) <= LATEST_VERSION;
         return valid ? chunk.getInt(LENGTH_POSITION) : -1;
+    }
+
+    /**
+     * Returns a bound of the payload that does not depend on the header's length, so that a damaged length cannot exhaust the memory.
+     * A chunk exceeds the largest configurable size only for a single batch.
+     */
+    static long getMaxPayloadBytes(ByteBuffer chunk) {
+        return chunk.limit() < HEADER_BYTES + BatchHeader.SIZE_BYTES
+                ? 0
+                : 2L * StorageSettings.MAX_CHUNK_BYTES
+                        + BatchHeader.getBatchSize(
+                                chunk, HEADER_BYTES + (hasReferences(chunk) ? BatchReference.HEADER_POSITION : 0));
     }
 
     /** Returns whether the header, unverified, is that of a reference chunk. */
@@ -51,21 +94,42 @@ final class SegmentChunks {
     /** Returns a view of the content of the chunk at the start of {@code chunk}. */
     static ChunkContent verifyChunk(ByteBuffer chunk, long salt, String path, int position)
             throws DamagedDataException {
-        int contentBytes = readContentBytes(chunk);
-        if (contentBytes < BatchHeader.SIZE_BYTES
-                || contentBytes > chunk.limit() - HEADER_BYTES
-                || chunk.getInt(CHECKSUM_POSITION) != computeChecksum(chunk, contentBytes, salt, position)) {
+        int payloadBytes = readPayloadBytes(chunk);
+        if (payloadBytes < BatchHeader.SIZE_BYTES
+                || payloadBytes > chunk.limit() - HEADER_BYTES
+                || chunk.getInt(CHECKSUM_POSITION) != computeChecksum(chunk, payloadBytes, salt, position)) {
             throw new DamagedDataException("the chunk at position=" + position + " of path=" + path + " "
-                    + FileIo.describeDamage(chunk, hasReferences(chunk) ? REFERENCES_MAGIC : BATCHES_MAGIC));
+                    + FileIo.describeDamage(
+                            chunk, hasReferences(chunk) ? REFERENCES_MAGIC : BATCHES_MAGIC, LATEST_VERSION));
         }
-        return new ChunkContent(chunk.slice(HEADER_BYTES, contentBytes), hasReferences(chunk));
+        ByteBuffer payload = chunk.slice(HEADER_BYTES, payloadBytes);
+        if (chunk.getInt(VERSION_POSITION) == 1) {
+            return new ChunkContent(payload, hasReferences(chunk), List.of());
+        }
+        int contentBytes = payloadBytes - payload.getInt(payloadBytes - Integer.BYTES);
+        return new ChunkContent(
+                payload.slice(0, contentBytes),
+                hasReferences(chunk),
+                decodeTrailer(payload.slice(contentBytes, payloadBytes - contentBytes)));
     }
 
-    /** The salt differs between the two kinds of chunk, so that a damaged magic number cannot change the kind. */
-    private static int computeChecksum(ByteBuffer chunk, int contentBytes, long salt, int position) {
-        long chunkSalt = salt * 31 + position;
+    /** Ignores what follows the append times, where a later version can add fields. */
+    private static List<AppendTime> decodeTrailer(ByteBuffer trailer) {
+        WireReader reader = new WireReader(trailer);
+        List<AppendTime> appendTimes = new ArrayList<>();
+        AppendTime run = new AppendTime(0, 0);
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            run = new AppendTime(run.endOffset() + reader.readLong(), run.timeMs() + reader.readLong());
+            appendTimes.add(run);
+        }
+        return appendTimes;
+    }
+
+    /** The salt depends on the chunk's kind and version, so that a damaged header cannot change either. */
+    private static int computeChecksum(ByteBuffer chunk, int payloadBytes, long salt, int position) {
+        long chunkSalt = salt * 31 + position + chunk.getInt(VERSION_POSITION) - 1;
         return FileIo.computeChecksum(
                 hasReferences(chunk) ? ~chunkSalt : chunkSalt,
-                chunk.slice(LENGTH_POSITION, Integer.BYTES + contentBytes));
+                chunk.slice(LENGTH_POSITION, Integer.BYTES + payloadBytes));
     }
 }

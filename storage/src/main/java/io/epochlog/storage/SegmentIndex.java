@@ -4,6 +4,9 @@ import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.segment.IndexPage;
+import io.epochlog.storage.segment.IndexSummary;
+import io.epochlog.storage.segment.SegmentDetails;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,23 +24,53 @@ final class SegmentIndex {
 
     private SegmentIndex() {}
 
-    /** One chunk. In the file, a negative {@code batchBytes} stands for {@code referenced}. */
+    /**
+     * One chunk. In the file, a negative {@code batchBytes} stands for {@code referenced}.
+     *
+     * @param sizeBytes the size of the chunk in the segment file
+     * @param appendTimeMs the stamp of the last batch; 0 in format 1
+     */
     record Entry(
             int position,
+            int sizeBytes,
             int batchBytes,
             boolean referenced,
             long baseOffset,
             long endOffset,
             long maxTimestampMs,
+            long appendTimeMs,
             ByteBuffer producerFields) {
         private static final ByteBuffer NO_FIELDS = ByteBuffer.allocate(0);
 
+        /** Returns the placeholder for damaged chunks whose entries are lost too. It is never written. */
+        static Entry createUnreadable(int position, int endPosition, long baseOffset, long endOffset) {
+            return new Entry(
+                    position, endPosition - position, 0, false, baseOffset, endOffset, Long.MAX_VALUE, 0, NO_FIELDS);
+        }
+
+        boolean isUnreadable() {
+            return batchBytes == 0;
+        }
+
         int getEndPosition() {
-            return position + (referenced ? Disk.BLOCK_SIZE : SegmentChunks.getChunkSize(batchBytes));
+            return position + sizeBytes;
+        }
+
+        boolean overlapsRange(long startOffset, long limitOffset) {
+            return Math.max(baseOffset, startOffset) < Math.min(endOffset, limitOffset);
         }
 
         Entry dropProducerFields() {
-            return new Entry(position, batchBytes, referenced, baseOffset, endOffset, maxTimestampMs, NO_FIELDS);
+            return new Entry(
+                    position,
+                    sizeBytes,
+                    batchBytes,
+                    referenced,
+                    baseOffset,
+                    endOffset,
+                    maxTimestampMs,
+                    appendTimeMs,
+                    NO_FIELDS);
         }
 
         void visitProducerBatches(ProducerBatchVisitor visitor) {
@@ -54,44 +87,68 @@ final class SegmentIndex {
     }
 
     /** Consecutive entries, and the cursor after them. */
-    record Prefix(List<Entry> entries, IndexCursor end) {
-        static final Prefix EMPTY = new Prefix(List.of(), IndexCursor.START);
-    }
+    record Prefix(List<Entry> entries, IndexCursor end) {}
 
     /** Receives the batches that have a producer ID, in log order. */
     interface ProducerBatchVisitor {
         void visitBatch(long producerId, short producerEpoch, int firstSequence, int recordCount, long baseOffset);
     }
 
-    /** Encodes consecutive entries. */
+    /** Encodes consecutive entries, and their part of the summary. */
     static final class Builder {
         private final List<ByteBuffer> parts = new ArrayList<>();
         private final IndexCursor start;
+        private final int formatVersion;
+        private final IndexSummary summary;
         private IndexCursor end;
+        private long maxTimestampMs;
 
-        Builder(IndexCursor start) {
+        /** Returns a builder for the entries that follow the last of {@code segment}. */
+        static Builder createForAppend(Segment segment) {
+            SegmentDetails details = segment.details();
+            return new Builder(
+                    segment,
+                    segment.indexEnd(),
+                    details == null ? IndexCursor.START : details.summaryEnd(),
+                    segment.maxTimestampMs());
+        }
+
+        /** Returns a builder for the entries from {@code start}. Its summary is valid only if those are all entries. */
+        static Builder createForRebuild(Segment segment, IndexCursor start) {
+            return new Builder(segment, start, IndexCursor.START, Long.MIN_VALUE);
+        }
+
+        private Builder(Segment segment, IndexCursor start, IndexCursor summaryStart, long maxTimestampMs) {
+            SegmentDetails details = segment.details();
+            // An index in format 1 is a single page.
+            summary = new IndexSummary(summaryStart, details == null ? Integer.MAX_VALUE : details.indexPageBytes());
+            formatVersion = segment.getFormatVersion();
+            this.maxTimestampMs = maxTimestampMs;
             this.start = start;
             end = start;
             if (start.position() == 0) {
                 addPart(
                         ByteBuffer.allocate(FILE_HEADER_BYTES)
                                 .putInt(MAGIC)
-                                .putInt(FileIo.FORMAT_VERSION)
+                                .putInt(formatVersion)
                                 .flip(),
                         0);
             }
         }
 
-        /** Returns the cursor after {@code entry}. */
-        IndexCursor addEntry(Entry entry) {
-            ByteBuffer body = new WireWriter(64 + entry.producerFields().remaining())
+        void addEntry(Entry entry) {
+            int entryPosition = end.position();
+            WireWriter writer = new WireWriter(64 + entry.producerFields().remaining())
                     .writeLong(entry.position())
                     .writeLong(entry.referenced() ? -entry.batchBytes() : entry.batchBytes())
                     .writeLong(entry.baseOffset())
                     .writeLong(entry.endOffset())
                     .writeLong(entry.maxTimestampMs())
-                    .writeBytes(entry.producerFields())
-                    .toBuffer();
+                    .writeBytes(entry.producerFields());
+            if (formatVersion > 1) {
+                writer.writeLong(entry.sizeBytes()).writeLong(entry.appendTimeMs());
+            }
+            ByteBuffer body = writer.toBuffer();
             int checksum = FileIo.computeChecksum(end.checksum(), body);
             addPart(
                     ByteBuffer.allocate(ENTRY_HEADER_BYTES)
@@ -100,19 +157,22 @@ final class SegmentIndex {
                             .flip(),
                     checksum);
             addPart(body, checksum);
-            return end;
+            maxTimestampMs = Math.max(maxTimestampMs, entry.maxTimestampMs());
+            summary.addEntry(
+                    entryPosition,
+                    new IndexPage.Boundary(end, entry.getEndPosition(), entry.endOffset(), maxTimestampMs));
+        }
+
+        IndexSummary getSummary() {
+            return summary;
         }
 
         IndexCursor getEnd() {
             return end;
         }
 
-        void writeFile(Disk disk, String path) throws IOException {
-            ByteBuffer content = ByteBuffer.allocate(end.position() - start.position());
-            parts.forEach(part -> content.put(part.duplicate()));
-            try (DiskFile file = disk.open(path)) {
-                file.write(content.flip(), start.position());
-            }
+        void writeTo(DiskFile file) throws IOException {
+            file.write(FileIo.concatenateBuffers(parts), start.position());
         }
 
         private void addPart(ByteBuffer part, int checksum) {
@@ -121,7 +181,7 @@ final class SegmentIndex {
         }
     }
 
-    static Entry describeChunk(int chunkPosition, ChunkContent content) {
+    static Entry describeChunk(int chunkPosition, int chunkSize, ChunkContent content) {
         ByteBuffer batches = content.bytes();
         int batchBytes = 0;
         WireWriter fields = new WireWriter(64 + batches.limit() / 64);
@@ -144,22 +204,26 @@ final class SegmentIndex {
         }
         return new Entry(
                 chunkPosition,
+                chunkSize,
                 batchBytes,
                 content.referenced(),
                 baseOffset,
                 endOffset,
                 maxTimestampMs,
+                content.appendTimes().isEmpty()
+                        ? 0
+                        : content.appendTimes().getLast().timeMs(),
                 fields.toBuffer());
     }
 
     /** Parses the valid entries at the start of {@code content}, the bytes of an index file from {@code start} on. */
-    static Prefix parsePrefix(ByteBuffer content, IndexCursor start) {
+    static Prefix parsePrefix(ByteBuffer content, IndexCursor start, int formatVersion) {
         List<Entry> entries = new ArrayList<>();
         IndexCursor end = start;
         boolean validHeader = start.position() > 0
                 || (content.remaining() >= FILE_HEADER_BYTES
                         && content.getInt() == MAGIC
-                        && content.getInt() == FileIo.FORMAT_VERSION);
+                        && content.getInt() == formatVersion);
         while (validHeader && content.remaining() >= ENTRY_HEADER_BYTES) {
             int length = content.getInt();
             int checksum = content.getInt();
@@ -168,20 +232,37 @@ final class SegmentIndex {
                     || checksum != FileIo.computeChecksum(end.checksum(), content.slice(content.position(), length))) {
                 break;
             }
-            WireReader body = new WireReader(content.slice(content.position(), length));
-            int position = body.readInt();
-            int signedBatchBytes = body.readInt();
-            entries.add(new Entry(
-                    position,
-                    Math.abs(signedBatchBytes),
-                    signedBatchBytes < 0,
-                    body.readLong(),
-                    body.readLong(),
-                    body.readLong(),
-                    body.readBytes()));
+            entries.add(parseEntry(new WireReader(content.slice(content.position(), length)), formatVersion));
             content.position(content.position() + length);
             end = new IndexCursor(start.position() + content.position(), checksum);
         }
         return new Prefix(entries, end);
+    }
+
+    /** Ignores trailing bytes, where a later version can add fields such as the chunk's aborted transactions. */
+    private static Entry parseEntry(WireReader body, int formatVersion) {
+        int position = body.readInt();
+        int signedBatchBytes = body.readInt();
+        boolean referenced = signedBatchBytes < 0;
+        long baseOffset = body.readLong();
+        long endOffset = body.readLong();
+        long maxTimestampMs = body.readLong();
+        ByteBuffer producerFields = body.readBytes();
+        int sizeBytes = referenced ? Disk.BLOCK_SIZE : SegmentChunks.getChunkSize(signedBatchBytes);
+        long appendTimeMs = 0;
+        if (formatVersion > 1) {
+            sizeBytes = body.readInt();
+            appendTimeMs = body.readLong();
+        }
+        return new Entry(
+                position,
+                sizeBytes,
+                Math.abs(signedBatchBytes),
+                referenced,
+                baseOffset,
+                endOffset,
+                maxTimestampMs,
+                appendTimeMs,
+                producerFields);
     }
 }

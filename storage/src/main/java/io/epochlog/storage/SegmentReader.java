@@ -3,30 +3,24 @@ package io.epochlog.storage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.disk.Disk;
-import java.io.IOException;
+import io.epochlog.storage.segment.IndexPage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Reads and verifies segments with direct I/O, so that a replay evicts neither the tail cache nor the page cache. Holds
- * no file open between calls. Confined to one thread; every method blocks.
- */
+/** Reads and verifies the batches of segments. Holds no file open between calls. Confined to one thread; every method blocks. */
 final class SegmentReader {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
-    private static final int MAX_CACHED_ENTRY_COUNT = 200_000;
+
     private static final int MAX_READ_BYTES = 4 << 20;
 
     private final Disk disk;
-    private final Metrics.@Nullable Counter indexRebuilds;
-    private final AlignedBuffer buffer;
+    private final ChunkReader chunkReader;
+    private final IndexReader indexReader;
     private final ExtentReader extentReader;
-    private final LinkedHashMap<String, List<SegmentIndex.Entry>> cachedIndexes = new LinkedHashMap<>(16, 0.75f, true);
-    private int cachedEntryCount;
 
     /** Receives an intact chunk, whose content is valid during the call. */
     interface ChunkVisitor {
@@ -36,8 +30,8 @@ final class SegmentReader {
     /** Creates a reader that saves and counts the indexes that it rebuilds, or with null one that never writes. */
     SegmentReader(Disk disk, Metrics.@Nullable Counter indexRebuilds, List<Extent> unmovedExtents) {
         this.disk = disk;
-        this.indexRebuilds = indexRebuilds;
-        buffer = new AlignedBuffer(disk);
+        chunkReader = new ChunkReader(disk);
+        indexReader = new IndexReader(disk, chunkReader, indexRebuilds);
         extentReader = new ExtentReader(disk, unmovedExtents);
     }
 
@@ -45,20 +39,35 @@ final class SegmentReader {
         return disk;
     }
 
+    ChunkReader getChunkReader() {
+        return chunkReader;
+    }
+
+    IndexReader getIndexReader() {
+        return indexReader;
+    }
+
     ExtentReader getExtentReader() {
         return extentReader;
     }
 
-    /** Implements {@link PartitionLog#read} for an {@code offset} in {@code log}. The result comes from one segment. */
+    /** Like {@link #readStampedBatches}, without the append times. */
     ByteBuffer readBatches(PartitionId partitionId, StoredLog log, long offset, long endOffset, int maxBytes)
+            throws DamagedDataException {
+        return readStampedBatches(partitionId, log, offset, endOffset, maxBytes).batches();
+    }
+
+    /** Implements {@link PartitionLog#read} for an {@code offset} in {@code log}. The result comes from one segment. */
+    ReadResult.Batches readStampedBatches(
+            PartitionId partitionId, StoredLog log, long offset, long endOffset, int maxBytes)
             throws DamagedDataException {
         Segment segment = log.listSegmentsFrom(offset).getFirst();
         long limitOffset = Math.min(endOffset, segment.endOffset());
-        List<SegmentIndex.Entry> chunks =
-                selectChunks(findChunks(partitionId, segment, offset), offset, limitOffset, maxBytes);
+        List<SegmentIndex.Entry> chunks = selectChunks(partitionId, segment, offset, limitOffset, maxBytes);
         int startPosition = chunks.getFirst().position();
         String path = segment.getPath(partitionId);
-        ByteBuffer content = readRange(path, startPosition, chunks.getLast().getEndPosition() - startPosition);
+        ByteBuffer content =
+                chunkReader.readRange(path, startPosition, chunks.getLast().getEndPosition() - startPosition);
         BatchCollector collector = new BatchCollector(offset, limitOffset, maxBytes);
         try {
             for (SegmentIndex.Entry chunk : chunks) {
@@ -74,7 +83,13 @@ final class SegmentReader {
                 throw e;
             }
         }
-        return collector.readResult(extentReader);
+        ByteBuffer batches = collector.readResult(extentReader);
+        long resultEndOffset = BatchHeader.findEndOffset(batches);
+        return new ReadResult.Batches(
+                batches,
+                segment.getFormatVersion() == 1
+                        ? log.listAppendTimes(offset, resultEndOffset)
+                        : collector.listAppendTimes(resultEndOffset));
     }
 
     /** Returns the references in the segment's intact reference chunks, also those past the end of a truncated one. */
@@ -84,14 +99,14 @@ final class SegmentReader {
         for (long position = 0; position < segment.sizeBytes(); ) {
             long chunkSize = Disk.BLOCK_SIZE;
             try {
-                ByteBuffer block = readRange(path, (int) position, Disk.BLOCK_SIZE);
+                ByteBuffer block = chunkReader.readRange(path, (int) position, Disk.BLOCK_SIZE);
                 if (SegmentChunks.hasReferences(block)) {
                     references.addAll(
                             SegmentChunks.verifyChunk(block, segment.getChecksumSalt(partitionId), path, (int) position)
                                     .listReferences());
                 } else {
                     chunkSize = SegmentChunks.getChunkSize(
-                            Math.clamp(SegmentChunks.readContentBytes(block), 0, segment.sizeBytes()));
+                            Math.clamp(SegmentChunks.readPayloadBytes(block), 0, segment.sizeBytes()));
                 }
             } catch (DamagedDataException e) {
                 LOG.debug("Skipping a block of path={}: {}", path, e.getMessage());
@@ -101,133 +116,48 @@ final class SegmentReader {
         return references;
     }
 
-    /** Returns index entries without producer fields, from the first chunk to at least the one with {@code offset}. */
-    List<SegmentIndex.Entry> findChunks(PartitionId partitionId, Segment segment, long offset)
-            throws DamagedDataException {
-        String path = segment.getIndexPath(partitionId);
-        List<SegmentIndex.Entry> entries = cachedIndexes.get(path);
-        if (entries == null || entries.getLast().endOffset() <= offset) {
-            entries = readIndex(partitionId, segment, IndexCursor.START).stream()
-                    .map(SegmentIndex.Entry::dropProducerFields)
-                    .toList();
-            List<SegmentIndex.Entry> replaced = cachedIndexes.put(path, entries);
-            cachedEntryCount += entries.size() - (replaced == null ? 0 : replaced.size());
-            while (cachedEntryCount > MAX_CACHED_ENTRY_COUNT) {
-                cachedEntryCount -= cachedIndexes.pollFirstEntry().getValue().size();
+    /** Passes the chunks that overlap the segment's range to {@code visitor}, up to the first that is damaged. */
+    void scanChunks(PartitionId partitionId, Segment segment, ChunkVisitor visitor) throws DamagedDataException {
+        for (IndexPage page : indexReader.listPages(partitionId, segment, 0, Long.MAX_VALUE)) {
+            for (SegmentIndex.Entry chunk : indexReader.listChunks(partitionId, segment, page, 0, Long.MAX_VALUE)) {
+                visitor.visitChunk(chunk, readChunk(partitionId, segment, chunk));
             }
         }
-        return entries;
     }
 
-    /** Returns at least the index entries from {@code start} to the segment's end offset. */
-    List<SegmentIndex.Entry> readIndex(PartitionId partitionId, Segment segment, IndexCursor start)
+    /** Returns the verified content of a chunk, which is valid until the next read. It can exceed the segment's range. */
+    ChunkContent readChunk(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk)
             throws DamagedDataException {
-        SegmentIndex.Prefix prefix = readIndexPrefix(partitionId, segment, start);
-        if (prefix.end().equals(segment.indexEnd())) {
-            return prefix.entries();
-        }
-        // A power loss usually costs only the last entries, so the whole segment is scanned only as a last resort.
-        try {
-            prefix = extendIndex(partitionId, segment, readIndexPrefix(partitionId, segment, IndexCursor.START));
-            if (prefix.end().equals(segment.indexEnd())) {
-                return prefix.entries();
-            }
-        } catch (DamagedDataException e) {
-            LOG.debug("Cannot extend the index of path={}: {}", segment.getPath(partitionId), e.getMessage());
-        }
-        return extendIndex(partitionId, segment, SegmentIndex.Prefix.EMPTY).entries();
+        indexReader.checkReadable(partitionId, segment, chunk);
+        return chunkReader.readChunk(partitionId, segment, chunk);
     }
 
-    /**
-     * Verifies the segment's chunks in order without the index, and passes each intact one to {@code visitor}. Damage
-     * past the end offset of a truncated segment only ends the scan.
-     *
-     * @param previous the chunk after which to start, or null for the start of the segment
-     */
-    void scanChunks(
-            PartitionId partitionId, Segment segment, SegmentIndex.@Nullable Entry previous, ChunkVisitor visitor)
+    /** Returns consecutive chunks, from the one with {@code offset}, that hold about {@code maxBytes} after it. */
+    private List<SegmentIndex.Entry> selectChunks(
+            PartitionId partitionId, Segment segment, long offset, long endOffset, int maxBytes)
             throws DamagedDataException {
-        int position = previous == null ? 0 : previous.getEndPosition();
-        long offset = previous == null ? segment.baseOffset() : previous.endOffset();
-        try {
-            while (position < segment.sizeBytes()) {
-                ChunkContent content = readChunk(partitionId, segment, position);
-                SegmentIndex.Entry entry = SegmentIndex.describeChunk(position, content);
-                if (entry.baseOffset() != offset) {
-                    throw new DamagedDataException("path=" + segment.getPath(partitionId) + " has baseOffset="
-                            + entry.baseOffset() + " at expectedOffset=" + offset);
+        List<SegmentIndex.Entry> selected = new ArrayList<>();
+        long selectedBytes = 0;
+        for (IndexPage page : indexReader.listPages(partitionId, segment, offset, endOffset)) {
+            for (SegmentIndex.Entry chunk : indexReader.listChunks(partitionId, segment, page, offset, endOffset)) {
+                if (selected.isEmpty()) {
+                    indexReader.checkReadable(partitionId, segment, chunk);
+                    // Only decides how much to read ahead, so an offset gap in the chunk does no harm.
+                    selectedBytes = (long) ((double) chunk.batchBytes()
+                            * (chunk.endOffset() - offset)
+                            / (chunk.endOffset() - chunk.baseOffset()));
+                } else if (chunk.isUnreadable()
+                        || chunk.getEndPosition() - selected.getFirst().position() > MAX_READ_BYTES) {
+                    return selected;
+                } else {
+                    selectedBytes += chunk.batchBytes();
                 }
-                visitor.visitChunk(entry, content);
-                position = entry.getEndPosition();
-                offset = entry.endOffset();
-            }
-        } catch (DamagedDataException e) {
-            if (offset < segment.endOffset()) {
-                throw e;
+                selected.add(chunk);
+                if (selectedBytes >= maxBytes) {
+                    return selected;
+                }
             }
         }
-    }
-
-    private ChunkContent readChunk(PartitionId partitionId, Segment segment, int position) throws DamagedDataException {
-        String path = segment.getPath(partitionId);
-        ByteBuffer chunk = readRange(path, position, Disk.BLOCK_SIZE);
-        int contentBytes = SegmentChunks.readContentBytes(chunk);
-        if (contentBytes > Disk.BLOCK_SIZE - SegmentChunks.HEADER_BYTES
-                && contentBytes < segment.sizeBytes() - position) {
-            chunk = readRange(path, position, SegmentChunks.getChunkSize(contentBytes));
-        }
-        return SegmentChunks.verifyChunk(chunk, segment.getChecksumSalt(partitionId), path, position);
-    }
-
-    private SegmentIndex.Prefix readIndexPrefix(PartitionId partitionId, Segment segment, IndexCursor start) {
-        ByteBuffer content = ByteBuffer.allocate(segment.indexEnd().position() - start.position());
-        try {
-            FileIo.readRange(disk, segment.getIndexPath(partitionId), false, content, start.position());
-            return SegmentIndex.parsePrefix(content, start);
-        } catch (DamagedDataException e) {
-            return SegmentIndex.Prefix.EMPTY;
-        }
-    }
-
-    /** Adds the entries of the chunks that follow {@code prefix}, and saves them. */
-    private SegmentIndex.Prefix extendIndex(PartitionId partitionId, Segment segment, SegmentIndex.Prefix prefix)
-            throws DamagedDataException {
-        List<SegmentIndex.Entry> entries = new ArrayList<>(prefix.entries());
-        SegmentIndex.Builder builder = new SegmentIndex.Builder(prefix.end());
-        scanChunks(partitionId, segment, entries.isEmpty() ? null : entries.getLast(), (entry, _) -> {
-            entries.add(entry);
-            builder.addEntry(entry);
-        });
-        if (indexRebuilds != null) {
-            indexRebuilds.increment();
-            try {
-                builder.writeFile(disk, segment.getIndexPath(partitionId));
-            } catch (IOException e) {
-                LOG.warn(
-                        "Cannot save the rebuilt index path={}: {}", segment.getIndexPath(partitionId), e.getMessage());
-            }
-        }
-        return new SegmentIndex.Prefix(entries, builder.getEnd());
-    }
-
-    private static List<SegmentIndex.Entry> selectChunks(
-            List<SegmentIndex.Entry> chunks, long offset, long endOffset, int maxBytes) {
-        int first = Search.countPrefix(chunks.size(), index -> chunks.get(index).endOffset() <= offset);
-        SegmentIndex.Entry firstChunk = chunks.get(first);
-        long selectedBytes = firstChunk.batchBytes()
-                * (firstChunk.endOffset() - offset)
-                / (firstChunk.endOffset() - firstChunk.baseOffset());
-        int end = first + 1;
-        while (end < chunks.size()
-                && chunks.get(end).baseOffset() < endOffset
-                && selectedBytes < maxBytes
-                && chunks.get(end).getEndPosition() - firstChunk.position() <= MAX_READ_BYTES) {
-            selectedBytes += chunks.get(end++).batchBytes();
-        }
-        return chunks.subList(first, end);
-    }
-
-    private ByteBuffer readRange(String path, int position, int length) throws DamagedDataException {
-        return FileIo.readRange(disk, path, true, buffer.reserveBytes(length), position);
+        return selected;
     }
 }

@@ -12,7 +12,7 @@ import io.epochlog.runtime.disk.Disk;
  * @param walFileBytes capacity of the largest WAL file; the first files are smaller
  * @param walBacklogBytes unsynced WAL bytes above which the store is backlogged
  * @param commitIntervalNanos interval of group commits under load
- * @param segmentBytes size at which a new segment is started
+ * @param segmentBytes size of a full segment; see {@link SegmentPolicy}
  * @param chunkBytes segment bytes per checksum and index entry
  * @param maxResidentProducers producer entries in memory, over all logs
  * @param producerSnapshotIntervalBatches batches of one log between its producer snapshots
@@ -40,6 +40,8 @@ public record StorageSettings(
     private static final int SPARSE_FILE_FACTOR = 4;
     private static final int MIB = 1 << 20;
 
+    static final int MAX_CHUNK_BYTES = 16 * MIB;
+
     public static final StorageSettings DEFAULTS = new StorageSettings(
             384L * MIB,
             2 * MIB,
@@ -48,7 +50,7 @@ public record StorageSettings(
             16 * MIB,
             32L * MIB,
             4_000_000,
-            64 * MIB,
+            1024 * MIB,
             128 * 1024,
             4,
             2,
@@ -86,7 +88,7 @@ public record StorageSettings(
         checkRange("walBacklogBytes", walBacklogBytes, 1, 1024 * MIB);
         checkRange("commitIntervalNanos", commitIntervalNanos, 0, 1_000_000_000);
         checkRange("segmentBytes", segmentBytes, 1, 1024 * MIB);
-        checkRange("chunkBytes", chunkBytes, 1, 16 * MIB);
+        checkRange("chunkBytes", chunkBytes, 1, MAX_CHUNK_BYTES);
         checkRange("writerThreadCount", writerThreadCount, 1, 64);
         checkRange("readerThreadCount", readerThreadCount, 1, 64);
         checkRange("maxResidentProducers", maxResidentProducers, 1, Integer.MAX_VALUE);

@@ -1,8 +1,10 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.manifest.ManifestReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ final class StoreLoader implements WalFrames.EntryHandler {
 
     private final ByteBuffer batchHeader = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
     private final Set<PartitionId> repairedPartitions = new TreeSet<>();
+    private final Disk disk;
+    private final ManifestReader manifest;
     private final Checkpoint checkpoint;
     private final StoreState state;
     private final TailCache cache;
@@ -29,8 +33,13 @@ final class StoreLoader implements WalFrames.EntryHandler {
     private final boolean unattributedDamage;
 
     StoreLoader(Disk disk, DirectoryIdentity identity, StorageSettings settings) throws IOException {
-        Checkpoint storedCheckpoint = readCheckpoint(disk);
-        checkpoint = repairHistories(storedCheckpoint != null ? storedCheckpoint : Checkpoint.EMPTY);
+        this.disk = disk;
+        manifest = new ManifestReader(disk, identity.getChecksumSalt());
+        Checkpoint storedCheckpoint = readCheckpoint();
+        checkpoint = repairHistories(
+                storedCheckpoint != null
+                        ? storedCheckpoint
+                        : Checkpoint.createEmpty(manifest.hasManifest() ? FeatureVersion.V2 : FeatureVersion.V1));
         state = new StoreState(checkpoint);
         List.copyOf(repairedPartitions).forEach(this::recordRepair);
         cache = new TailCache(disk, settings, checkpoint.walCursor().address());
@@ -40,10 +49,23 @@ final class StoreLoader implements WalFrames.EntryHandler {
         if (unattributedDamage) {
             state.markAllPartitionsDamaged();
         }
+        // From version 2, reads and the scrub find a missing file, so that start-up does not depend on the amount of
+        // data.
+        if (state.getFeatureVersion() == FeatureVersion.V1) {
+            checkAllFiles();
+        }
+    }
+
+    /** Prepares the directory for the next checkpoint. Unlike the other methods, it can write. */
+    CheckpointWriter createCheckpointWriter() throws IOException {
+        return new CheckpointWriter(disk, manifest.createWriter());
+    }
+
+    private void checkAllFiles() throws IOException {
         int checkedLogCount = 0;
-        Set<String> logPaths = listLogPaths(disk);
+        Set<String> logPaths = listLogPaths();
         for (LogState log : state.getLogs()) {
-            checkFiles(disk, log, logPaths);
+            checkFiles(log, logPaths);
             if (++checkedLogCount % PROGRESS_INTERVAL_LOGS == 0) {
                 LOG.info(
                         "Checked the files of {} of {} logs",
@@ -120,9 +142,11 @@ final class StoreLoader implements WalFrames.EntryHandler {
         state.applyEntry(entry);
     }
 
-    private static @Nullable Checkpoint readCheckpoint(Disk disk) throws IOException {
+    private @Nullable Checkpoint readCheckpoint() throws IOException {
         try {
-            return Checkpoint.FORMAT.readFile(disk, DataDirectory.CHECKPOINT);
+            return manifest.hasManifest()
+                    ? manifest.readCheckpoint()
+                    : Checkpoint.FORMAT.readFile(disk, DataDirectory.CHECKPOINT);
         } catch (DamagedDataException e) {
             LOG.error("Damaged checkpoint: {}", e.getMessage());
             return null;
@@ -136,18 +160,9 @@ final class StoreLoader implements WalFrames.EntryHandler {
             if (!history.equals(image.history())) {
                 repairedPartitions.add(image.partitionId());
             }
-            images.add(new LogImage(
-                    image.partitionId(), image.logStartOffset(), image.highWatermark(), history, image.storedLog()));
+            images.add(image.withContent(history, image.storedLog()));
         }
-        return new Checkpoint(
-                original.number(),
-                original.walCursor(),
-                original.metadataIndex(),
-                original.allPartitionsDamaged(),
-                original.damagedPartitions(),
-                images,
-                original.newExtents(),
-                original.releasedSegments());
+        return original.withLogs(images, original.releasedSegments());
     }
 
     /** A repair cannot restore lost empty epochs, so the replica is reported as damaged (R8). */
@@ -157,18 +172,17 @@ final class StoreLoader implements WalFrames.EntryHandler {
         state.applyEntry(new WalEntry.MarkDamaged(partitionId));
     }
 
-    private Set<String> listLogPaths(Disk disk) throws IOException {
+    private Set<String> listLogPaths() throws IOException {
         Set<String> paths = new HashSet<>();
         disk.listDirectory(DataDirectory.LOGS).forEach(name -> paths.add(DataDirectory.LOGS + "/" + name));
         listUnmovedExtents().forEach(extent -> paths.add(Extent.getPath(extent.fileId())));
         return paths;
     }
 
-    private void checkFiles(Disk disk, LogState log, Set<String> logPaths) throws IOException {
+    private void checkFiles(LogState log, Set<String> logPaths) throws IOException {
         PartitionId partitionId = log.getPartitionId();
         for (Segment segment : log.getStoredLog().segments()) {
-            checkFileSize(
-                    disk, partitionId, segment.getPath(partitionId), segment.truncated() ? 1 : segment.sizeBytes());
+            checkFileSize(partitionId, segment.getPath(partitionId), segment.truncated() ? 1 : segment.sizeBytes());
             for (long extentId : segment.extentIds()) {
                 // A truncated segment may no longer need the extent, so only a read can tell.
                 if (!segment.truncated() && !logPaths.contains(Extent.getPath(extentId))) {
@@ -180,14 +194,13 @@ final class StoreLoader implements WalFrames.EntryHandler {
         ProducerSnapshot snapshot = log.getStoredLog().startProducers();
         if (snapshot.hasFile()) {
             checkFileSize(
-                    disk,
                     partitionId,
                     snapshot.getPath(partitionId),
                     (long) snapshot.blockCount() * ProducerBlocks.BLOCK_BYTES);
         }
     }
 
-    private void checkFileSize(Disk disk, PartitionId partitionId, String path, long expectedBytes) throws IOException {
+    private void checkFileSize(PartitionId partitionId, String path, long expectedBytes) throws IOException {
         if (FileIo.getFileSize(disk, path) < expectedBytes) {
             LOG.error("Damaged log: path={} is missing or shorter than expectedBytes={}", path, expectedBytes);
             state.applyEntry(new WalEntry.MarkDamaged(partitionId));

@@ -32,13 +32,7 @@ final class StoreRecovery {
                 disk.delete(DataDirectory.WAL + "/" + name);
             }
         }
-        for (String path : DataDirectory.listUnusedFiles(disk, loader.getCheckpoint(), Long.MAX_VALUE)) {
-            disk.delete(path);
-        }
-        FileCleanup cleanup = new FileCleanup(context, loader.getCheckpoint());
-        if (!loader.getCheckpoint().releasedSegments().isEmpty()) {
-            context.threads().getMaintenanceThread().execute(cleanup::freeSpace);
-        }
+
         return loader;
     }
 
@@ -67,11 +61,18 @@ final class StoreRecovery {
         for (String path : copiedPaths) {
             FileIo.copyFile(disk, path, DataDirectory.getQuarantinePath(path, label));
         }
-        for (String path : DataDirectory.listUnusedFiles(disk, loader.getCheckpoint(), Long.MAX_VALUE)) {
-            disk.rename(path, DataDirectory.getQuarantinePath(path, label));
+        // The lost state may have named these files, so they are no evidence of a deletion.
+        OrphanFiles orphans = new OrphanFiles(disk, loader.getCheckpoint(), true);
+        List<String> directories = orphans.listDirectories();
+        for (String directory : directories) {
+            for (String path : orphans.listOrphans(directory)) {
+                disk.rename(path, DataDirectory.getQuarantinePath(path, label));
+            }
         }
         FileIo.syncDirectory(disk, DataDirectory.QUARANTINE);
-        FileIo.syncDirectory(disk, DataDirectory.LOGS);
+        for (String directory : directories) {
+            FileIo.syncDirectory(disk, directory);
+        }
 
         CheckpointJob job = new CheckpointJob(
                 context,
@@ -85,6 +86,7 @@ final class StoreRecovery {
         job.syncLogs(0, job.getCapturedLogs().size());
         boolean hasWalFiles = !loader.getWalReader().getFiles().isEmpty();
         job.commitCheckpoint(
+                loader.createCheckpointWriter(),
                 new WalCursor(restartAddress, hasWalFiles ? end.sequence() : 0, end.checksum(), end.incarnation()));
         for (String path : unidentifiedPaths) {
             disk.delete(path);

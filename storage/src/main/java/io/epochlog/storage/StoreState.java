@@ -2,7 +2,6 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -21,13 +20,14 @@ final class StoreState {
     private final Set<PartitionId> damagedPartitions = new TreeSet<>();
     private List<LogState> dirtyLogs = new ArrayList<>();
     private long metadataIndex;
-    private int featureVersion = FeatureVersion.V1;
+    private int featureVersion;
     private long residentProducerCount;
     private boolean allPartitionsDamaged;
 
     StoreState(Checkpoint checkpoint) {
         checkpoint.logs().forEach(image -> logs.put(image.partitionId(), new LogState(image)));
         metadataIndex = checkpoint.metadataIndex();
+        featureVersion = checkpoint.featureVersion();
         allPartitionsDamaged = checkpoint.allPartitionsDamaged();
         damagedPartitions.addAll(checkpoint.damagedPartitions());
     }

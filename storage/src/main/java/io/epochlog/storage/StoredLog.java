@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.segment.SegmentList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,9 +24,21 @@ public record StoredLog(
         ProducerSnapshot startProducers,
         ProducerSnapshot recentProducers,
         long recentBatchCount) {
+    public StoredLog {
+        segments = SegmentList.copyOf(segments);
+    }
+
     static StoredLog createFrom(LogSnapshot snapshot) {
         ProducerSnapshot producers = ProducerSnapshot.createInMemory(snapshot.offset(), snapshot.producerState());
         return new StoredLog(new RetentionMark(snapshot.offset(), 0, 0), List.of(), List.of(), producers, producers, 0);
+    }
+
+    public SegmentList getSegmentList() {
+        return (SegmentList) segments;
+    }
+
+    public StoredLog withSegments(List<Segment> newSegments, List<EpochEntry> newBatchEpochs) {
+        return new StoredLog(start, newSegments, newBatchEpochs, startProducers, recentProducers, recentBatchCount);
     }
 
     RetentionMark getEnd() {
@@ -74,10 +87,15 @@ public record StoredLog(
         if (end.offset() >= getEndOffset()) {
             return this;
         }
-        List<Segment> keptSegments = segments.stream()
-                .filter(segment -> segment.baseOffset() < end.offset())
-                .map(segment -> segment.endOffset() > end.offset() ? segment.truncateTo(end) : segment)
-                .toList();
+        SegmentList keptSegments = getSegmentList()
+                .subList(
+                        0,
+                        Search.countPrefix(
+                                segments.size(), index -> segments.get(index).baseOffset() < end.offset()));
+        if (!keptSegments.isEmpty() && keptSegments.getLast().endOffset() > end.offset()) {
+            keptSegments =
+                    keptSegments.replaceLastSegment(keptSegments.getLast().truncateTo(end));
+        }
         List<EpochEntry> keptEpochs = batchEpochs.stream()
                 .filter(entry -> entry.startOffset() < end.offset())
                 .toList();
@@ -86,12 +104,8 @@ public record StoredLog(
                 : new StoredLog(start, keptSegments, keptEpochs, startProducers, startProducers, Integer.MAX_VALUE);
     }
 
-    List<String> listPaths(PartitionId partitionId) {
+    List<String> listSnapshotPaths(PartitionId partitionId) {
         List<String> paths = new ArrayList<>();
-        for (Segment segment : segments) {
-            paths.add(segment.getPath(partitionId));
-            paths.add(segment.getIndexPath(partitionId));
-        }
         for (ProducerSnapshot snapshot : List.of(startProducers, recentProducers)) {
             if (snapshot.hasFile()) {
                 paths.add(snapshot.getPath(partitionId));

@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.segment.IndexPage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog log) {
     private static final Logger LOG = LoggerFactory.getLogger(StoredProducers.class);
     private static final int BLOCKS_PER_READ = 256;
+    private static final int INDEX_PAGES_PER_RANGE = 16;
 
     /** A computation that can start from either snapshot. */
     private interface Query<T> {
@@ -46,10 +48,11 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
     /** Returns the producer's batches in a bounded range that ends at {@code endOffset}, a stored batch's end. */
     IndexedRange listBatchesBefore(long producerId, long endOffset) throws DamagedDataException {
         Segment segment = log.listSegmentsFrom(endOffset - 1).getFirst();
-        IndexedRange.Builder range = new IndexedRange.Builder(producerId, segment.baseOffset(), endOffset);
-        for (SegmentIndex.Entry chunk : reader.readIndex(partitionId, segment, IndexCursor.START)) {
-            chunk.visitProducerBatches(range);
-        }
+        List<IndexPage> pages = reader.getIndexReader().listPages(partitionId, segment, 0, endOffset);
+        IndexPage firstPage = pages.get(Math.max(0, pages.size() - INDEX_PAGES_PER_RANGE));
+        long startOffset = Math.max(segment.baseOffset(), firstPage.start().offset());
+        IndexedRange.Builder range = new IndexedRange.Builder(producerId, startOffset, endOffset);
+        reader.getIndexReader().visitProducerBatches(partitionId, segment, startOffset, endOffset, range);
         return range.buildRange();
     }
 
@@ -124,16 +127,18 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
             if (segment.baseOffset() >= endOffset) {
                 break;
             }
-            long limitOffset = Math.min(endOffset, segment.endOffset());
-            IndexCursor start = segment.baseOffset() < snapshot.offset() ? snapshot.indexCursor() : IndexCursor.START;
-            for (SegmentIndex.Entry chunk : reader.readIndex(partitionId, segment, start)) {
-                chunk.visitProducerBatches((producerId, epoch, firstSequence, recordCount, baseOffset) -> {
-                    if (baseOffset >= snapshot.offset() && baseOffset < limitOffset && selector.test(producerId)) {
-                        changes.computeIfAbsent(producerId, ProducerEntry::new)
-                                .addBatch(epoch, firstSequence, recordCount, baseOffset);
-                    }
-                });
-            }
+            reader.getIndexReader()
+                    .visitProducerBatches(
+                            partitionId,
+                            segment,
+                            snapshot.offset(),
+                            endOffset,
+                            (producerId, epoch, firstSequence, recordCount, baseOffset) -> {
+                                if (selector.test(producerId)) {
+                                    changes.computeIfAbsent(producerId, ProducerEntry::new)
+                                            .addBatch(epoch, firstSequence, recordCount, baseOffset);
+                                }
+                            });
         }
         return changes;
     }

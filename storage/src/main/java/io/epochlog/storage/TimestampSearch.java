@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.segment.IndexPage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,11 +86,13 @@ final class TimestampSearch {
             if (segment.maxTimestampMs() < minTimestampMs) {
                 continue;
             }
-            for (SegmentIndex.Entry chunk : listChunks(reader, segment)) {
-                if (chunk.maxTimestampMs() >= minTimestampMs
-                        && findFirstRecord(readChunk(reader, chunk), minTimestampMs)
-                                instanceof TimestampLookup.Found found) {
-                    return found;
+            for (IndexPage page : listPages(reader, segment, minTimestampMs)) {
+                for (SegmentIndex.Entry chunk : listChunks(reader, segment, page)) {
+                    if (chunk.maxTimestampMs() >= minTimestampMs
+                            && findFirstRecord(readChunk(reader, chunk), minTimestampMs)
+                                    instanceof TimestampLookup.Found found) {
+                        return found;
+                    }
                 }
             }
         }
@@ -110,9 +113,15 @@ final class TimestampSearch {
             if (segment.maxTimestampMs() <= maxTimestampMs) {
                 continue;
             }
-            for (SegmentIndex.Entry chunk : listChunks(reader, segment).reversed()) {
-                if (chunk.maxTimestampMs() > maxTimestampMs) {
-                    raiseMaxTimestamp(readChunk(reader, chunk));
+            for (IndexPage page : listPages(reader, segment, maxTimestampMs).reversed()) {
+                if (page.end().maxTimestampMs() <= maxTimestampMs) {
+                    break;
+                }
+                for (SegmentIndex.Entry chunk :
+                        listChunks(reader, segment, page).reversed()) {
+                    if (chunk.maxTimestampMs() > maxTimestampMs) {
+                        raiseMaxTimestamp(readChunk(reader, chunk));
+                    }
                 }
             }
         }
@@ -126,11 +135,16 @@ final class TimestampSearch {
         });
     }
 
-    private List<SegmentIndex.Entry> listChunks(SegmentReader reader, Segment segment) throws DamagedDataException {
-        long limitOffset = Math.min(endOffset, segment.endOffset());
-        return reader.findChunks(partitionId, segment, segment.endOffset() - 1).stream()
-                .filter(chunk -> chunk.endOffset() > startOffset && chunk.baseOffset() < limitOffset)
+    private List<IndexPage> listPages(SegmentReader reader, Segment segment, long minTimestampMs)
+            throws DamagedDataException {
+        return reader.getIndexReader().listPages(partitionId, segment, startOffset, endOffset).stream()
+                .filter(page -> page.end().maxTimestampMs() >= minTimestampMs)
                 .toList();
+    }
+
+    private List<SegmentIndex.Entry> listChunks(SegmentReader reader, Segment segment, IndexPage page)
+            throws DamagedDataException {
+        return reader.getIndexReader().listChunks(partitionId, segment, page, startOffset, endOffset);
     }
 
     private ByteBuffer readChunk(SegmentReader reader, SegmentIndex.Entry chunk) throws DamagedDataException {

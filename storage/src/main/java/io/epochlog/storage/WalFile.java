@@ -11,7 +11,7 @@ import io.epochlog.runtime.disk.Disk;
  */
 public record WalFile(int number, long startAddress, int capacityBytes) {
     static final int HEADER_BYTES = 512;
-    static final MirroredRecord<WalFile> FORMAT = new MirroredRecord<>(0x454C574C, Codec.deriveFrom(WalFile.class));
+    static final MirroredRecord<WalFile> FORMAT = new MirroredRecord<>(0x454C574C, 1, Codec.deriveFrom(WalFile.class));
 
     String getPath() {
         return DataDirectory.WAL + "/" + number + ".wal";

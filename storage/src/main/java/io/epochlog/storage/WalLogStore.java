@@ -59,8 +59,10 @@ public final class WalLogStore implements LogStore {
                 store.logs.size(),
                 checkpointer.getSchedule().getUncheckpointedBytes(),
                 runtime.loop().getMonotonicMs() - startMs);
-        if (checkpointer.getSchedule().getUncheckpointedBytes() > 0) {
-            // The replayed entries may have expired or deleted files.
+        if (journal.getWal().getEndAddress() > 0) {
+            // The first checkpoint frees what the replayed entries deleted and what a crash left, and renews the
+            // manifest.
+
             checkpointer.requestCleanup();
         }
         runtime.loop().execute(checkpointer::startCheckpointIfDue);
@@ -121,8 +123,12 @@ public final class WalLogStore implements LogStore {
     @Override
     public void raiseFeatureVersion(int featureVersion) {
         if (featureVersion > state.getFeatureVersion()) {
-            journal.applyEntry(new WalEntry.RaiseFeatureVersion(featureVersion));
-            journal.getCheckpointer().requestCleanup();
+            journal.applyEntry(new WalEntry.RaiseFeatureVersion(
+                    featureVersion)); // An empty store has nothing to migrate, so its first ordinary checkpoint creates
+            // the manifest.
+            if (state.getLogCount() > 0) {
+                journal.getCheckpointer().requestMigration();
+            }
         }
     }
 

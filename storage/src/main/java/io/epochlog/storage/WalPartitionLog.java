@@ -234,11 +234,7 @@ final class WalPartitionLog implements PartitionLog {
         context.readInBackground(
                 partitionId,
                 priority,
-                reader -> {
-                    ByteBuffer batches = reader.readBatches(partitionId, storedLog, offset, endOffset, maxBytes);
-                    return new ReadResult.Batches(
-                            batches, storedLog.listAppendTimes(offset, BatchHeader.findEndOffset(batches)));
-                },
+                reader -> reader.readStampedBatches(partitionId, storedLog, offset, endOffset, maxBytes),
                 completion,
                 damage -> {
                     if (generation == log.getGeneration()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,9 +13,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Crashes at every file operation of a truncation, a checkpoint, a recovery and a repair (H10, F3). */
+@ParameterizedClass
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
 class CrashPointTest {
+    @Parameter
+    int featureVersion;
+
     private static final int SEEDS_PER_CRASH_POINT = 4;
     private static final int VALUE_BYTES = 700;
     private static final List<EpochEntry> HISTORY =
@@ -153,7 +162,7 @@ class CrashPointTest {
         for (int operationCount = 0; ; operationCount++) {
             boolean crashed = false;
             for (int seed = 0; seed < SEEDS_PER_CRASH_POINT; seed++) {
-                StoreFixture fixture = StoreFixture.startStore(operationCount * 100L + seed);
+                StoreFixture fixture = StoreFixture.startStore(operationCount * 100L + seed, featureVersion);
                 setUp.accept(fixture);
                 confirmed = false;
                 fixture.disk.crashAfterOperations(operationCount);

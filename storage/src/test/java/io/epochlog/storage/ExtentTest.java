@@ -3,6 +3,7 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,9 +11,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large batches stay in their WAL file, which two logs then share. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
 class ExtentTest {
+    @Parameter
+    int featureVersion;
+
     private static final int VALUE_BYTES = 10_000;
     private static final int LARGE_VALUE_BYTES = 24_000;
     private static final int BATCH_COUNT = 40;
@@ -155,6 +164,7 @@ class ExtentTest {
     @Test
     void topicWithASmallShareDoesNotKeepTheExtentsOfAnother() {
         fixture = new StoreFixture(1, SETTINGS);
+        fixture.featureVersion = featureVersion;
         fixture.openStore();
         PartitionId quietPartition = new PartitionId(new UUID(3, 4), 0);
         PartitionLog quietLog = fixture.observeLog(quietPartition);
@@ -173,6 +183,8 @@ class ExtentTest {
         fixture.store.deleteLog(StoreFixture.PARTITION);
         fixture.evictCache();
 
+        // Deletions that the power loss undid are repeated in the background.
+        fixture.simulation.runForMs(20);
         assertThat(extentCount).isGreaterThan(10);
         assertThat(fixture.listFiles(".extent")).allMatch(path -> fixture.disk.getFileSize(path) < 32 * 5_000);
         assertThat(fixture.readLog(fixture.observeLog(quietPartition))).isEqualTo(otherBatches);
@@ -181,6 +193,7 @@ class ExtentTest {
     @Test
     void quarantineOfADamagedLogNeedsSpaceForOnlyAPartOfIt() throws IOException {
         fixture = new StoreFixture(1, SETTINGS);
+        fixture.featureVersion = featureVersion;
         fixture.openStore();
         batches.addAll(fixture.appendEpoch(1, BATCH_COUNT, LARGE_VALUE_BYTES));
         fixture.evictCache();
@@ -195,19 +208,24 @@ class ExtentTest {
     }
 
     @Test
-    void missingExtentIsReportedAtStartUp() throws IOException {
+    void missingExtentIsReportedAtStartUpOrByTheFirstRead() throws IOException {
         writeLogs(1, VALUE_BYTES);
         fixture.forceCheckpoint();
         fixture.node.kill();
         fixture.disk.delete(fixture.listFiles(".extent").getLast());
         fixture.openStore();
 
+        if (featureVersion >= FeatureVersion.V2) {
+            assertThat(fixture.readLog(fixture.getLog())).hasSizeLessThan(BATCH_COUNT);
+            assertThat(readOtherLog()).hasSizeLessThan(BATCH_COUNT);
+        }
         assertThat(fixture.store.getDiskReport().damagedPartitions())
                 .containsExactly(StoreFixture.PARTITION, OTHER_PARTITION);
     }
 
     private void writeLogs(long seed, int valueBytes) {
         fixture = new StoreFixture(seed, SETTINGS);
+        fixture.featureVersion = featureVersion;
         fixture.openStore();
         batches.clear();
         otherBatches.clear();

@@ -118,7 +118,9 @@ final class ModelChecker {
         fixture.beginIncarnation();
         fixture.node.kill();
         bitsFlipped = true;
-        fixture.disk.flipRandomBit(List.of("", "wal", "logs", "checkpoint").get(random.nextInt(4)));
+        fixture.disk.flipRandomBit(
+                List.of("", "wal", "logs", fixture.disk.exists("checkpoint") ? "checkpoint" : "manifest")
+                        .get(random.nextInt(4)));
     }
 
     /** Compares every answer of every log with the model. */

@@ -17,14 +17,22 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded mutations of every file type. A parser returns the original data or reports damage, and does nothing else. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
 class ParserFuzzTest {
+    @Parameter
+    int featureVersion;
+
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
     void mutatedFilesYieldOriginalBatchesOrDamage() throws IOException {
-        StoreFixture fixture = StoreFixture.startStore(1);
+        StoreFixture fixture = StoreFixture.startStore(1, featureVersion);
         List<ByteBuffer> batches = fixture.appendEpoch(1, 40, 300);
         fixture.getLog().advanceHighWatermark(40);
         fixture.getLog().advanceLogStart(13);
@@ -105,7 +113,7 @@ class ParserFuzzTest {
 
     @Test
     void checkpointParserRejectsMalformedPayloadWithValidChecksum() throws IOException {
-        StoreFixture fixture = StoreFixture.startStore(1);
+        StoreFixture fixture = StoreFixture.startStore(1, FeatureVersion.V1);
         fixture.appendEpoch(1, 40, 300);
         fixture.forceCheckpoint();
         ByteBuffer original = fixture.disk.readFile("checkpoint");
@@ -114,7 +122,7 @@ class ParserFuzzTest {
             ByteBuffer payload = mutateBytes(original.slice(16, original.getInt(12)));
             ByteBuffer content =
                     ByteBuffer.allocate(2 * (16 + payload.remaining())).putLong(original.getLong(0));
-            content.putInt(FileIo.computeChecksum(Checkpoint.FORMAT.getVersion(), payload))
+            content.putInt(FileIo.computeChecksum(Checkpoint.FORMAT.formatVersion(), payload))
                     .putInt(payload.remaining())
                     .put(payload);
             try {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
@@ -17,13 +18,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Start-up on directories that are foreign, torn, damaged or inconsistent. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
 class RecoveryTest {
+    private final StoreFixture fixture;
 
-    private final StoreFixture fixture = StoreFixture.startStore(1);
+    RecoveryTest(int featureVersion) {
+        fixture = StoreFixture.startStore(1, featureVersion);
+    }
 
     @Test
     void refusesDirectoryOfAnotherNode() {
@@ -70,28 +77,40 @@ class RecoveryTest {
     @Test
     void namesUnknownVersionOfSegmentChunk() {
         ByteBuffer chunk = ByteBuffer.allocate(SegmentChunks.getChunkSize(100));
-        SegmentChunks.completeChunk(chunk, new ChunkContent(chunk.slice(SegmentChunks.HEADER_BYTES, 100), false), 0, 0);
+        SegmentChunks.completeChunk(
+                chunk,
+                new ChunkContent(chunk.slice(SegmentChunks.HEADER_BYTES, 100), false, List.of()),
+                ByteBuffer.allocate(0),
+                0,
+                0);
         assertThatThrownBy(() -> SegmentChunks.verifyChunk(chunk, 1, "0.segment", 0))
                 .hasMessageContaining("fails its checksum");
-        assertThatThrownBy(() -> SegmentChunks.verifyChunk(chunk.putInt(4, 2), 0, "0.segment", 0))
-                .hasMessageContaining("path=0.segment has formatVersion=2");
+        assertThatThrownBy(() -> SegmentChunks.verifyChunk(chunk.putInt(4, 3), 0, "0.segment", 0))
+                .hasMessageContaining("path=0.segment has formatVersion=3");
     }
 
     @Test
     void reportsIdentityAndPositionsAfterRestart() {
+        fixture.awaitDurable();
         DiskReport empty = fixture.store.getDiskReport();
+        long firstSequence = empty.walPosition().sequence();
         assertThat(empty.clusterId()).isNull();
         fixture.beginIncarnation();
         fixture.store.recordMetadataIndex(17);
         fixture.getLog().startEpoch(1);
         fixture.awaitDurable();
         DiskReport expected = new DiskReport(
-                StoreFixture.CLUSTER_ID, empty.directoryId(), new WalPosition(1, 2), 17, false, List.of());
+                StoreFixture.CLUSTER_ID,
+                empty.directoryId(),
+                new WalPosition(1, firstSequence + 2),
+                17,
+                false,
+                List.of());
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.getDiskReport()).isEqualTo(expected);
         fixture.evictCache();
         assertThat(fixture.store.getDiskReport().metadataIndex()).isEqualTo(17);
-        assertThat(fixture.store.getDurableWalPosition()).isEqualTo(new WalPosition(1, 3));
+        assertThat(fixture.store.getDurableWalPosition()).isEqualTo(new WalPosition(1, firstSequence + 3));
     }
 
     @Test
@@ -154,6 +173,10 @@ class RecoveryTest {
         fixture.node.kill();
         fixture.disk.delete(fixture.listFiles(".segment").get(1));
         fixture.openStore();
+        if (fixture.featureVersion >= FeatureVersion.V2) {
+            // Start-up opens no segment.
+            assertThat(fixture.readLog(fixture.getLog())).hasSize(4);
+        }
         assertThat(fixture.store.getDiskReport().damagedPartitions()).containsExactly(StoreFixture.PARTITION);
         fixture.beginIncarnation();
         assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches.subList(0, 4));
@@ -189,7 +212,7 @@ class RecoveryTest {
 
     @Test
     void staleIndexWithValidChecksumsIsRebuilt() throws IOException {
-        StoreFixture other = StoreFixture.startStore(2);
+        StoreFixture other = StoreFixture.startStore(2, fixture.featureVersion);
         other.getLog().startEpoch(1);
         TestBatches.appendBatch(other.getLog(), new TestBatches.Sequence(2, 0, 0), 1, 700);
         other.forceCheckpoint();
@@ -211,7 +234,7 @@ class RecoveryTest {
         fixture.awaitDurable();
         EpochEntry first = new EpochEntry(1, 0);
         EpochEntry empty = new EpochEntry(2, 10);
-        Checkpoint original = Checkpoint.FORMAT.readFile(fixture.disk, "checkpoint");
+        Checkpoint original = fixture.loadDirectory().getCheckpoint();
         LogImage image = original.logs().getFirst();
         SimulatedDisk.Snapshot intact = fixture.disk.captureSnapshot();
         for (List<EpochEntry> wrongHistory : List.of(
@@ -222,18 +245,9 @@ class RecoveryTest {
             fixture.node.kill();
             fixture.disk.restoreSnapshot(intact);
             LogImage changed = new LogImage(image.partitionId(), 0, 0, wrongHistory, image.storedLog());
-            Checkpoint.FORMAT.writeFile(
-                    fixture.disk,
-                    "checkpoint",
-                    new Checkpoint(
-                            original.number(),
-                            original.walCursor(),
-                            0,
-                            false,
-                            List.of(),
-                            List.of(changed),
-                            List.of(),
-                            List.of()));
+            fixture.loadDirectory()
+                    .createCheckpointWriter()
+                    .writeCheckpoint(original.withLogs(List.of(changed), List.of()));
             fixture.openStore();
             assertThat(fixture.store.getDiskReport().damagedPartitions()).containsExactly(StoreFixture.PARTITION);
             fixture.beginIncarnation();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
@@ -33,6 +34,10 @@ final class StoreFixture implements StorageListener {
     final Map<PartitionId, LogPosition> reportedPositions = new HashMap<>();
     WalLogStore store;
     int damageEventCount;
+
+    /** {@link #openStore} raises the store to this version, as a broker does with its first metadata image. */
+    int featureVersion = FeatureVersion.LATEST;
+
     private long incarnation;
 
     /** Ends a blocking call whose process has crashed. */
@@ -46,7 +51,12 @@ final class StoreFixture implements StorageListener {
     }
 
     static StoreFixture startStore(long seed) {
+        return startStore(seed, FeatureVersion.LATEST);
+    }
+
+    static StoreFixture startStore(long seed, int featureVersion) {
         StoreFixture fixture = new StoreFixture(seed, StorageSettings.TINY);
+        fixture.featureVersion = featureVersion;
         fixture.openStore();
         return fixture;
     }
@@ -70,6 +80,7 @@ final class StoreFixture implements StorageListener {
             }
         }));
         store.setListener(this);
+        store.raiseFeatureVersion(featureVersion);
     }
 
     void restartAfterPowerLoss() {
@@ -197,5 +208,14 @@ final class StoreFixture implements StorageListener {
 
     List<String> listFiles(String suffix) {
         return disk.listFiles("").stream().filter(path -> path.endsWith(suffix)).toList();
+    }
+
+    /** Returns the directory as a start-up would find it. */
+    StoreLoader loadDirectory() {
+        try {
+            return new StoreLoader(disk, DataDirectory.readIdentity(disk), settings);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -3,14 +3,23 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded runs of {@link ModelChecker}. The property {@code storage.seedCount} sets the number of seeds. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
 class StoreModelTest {
+    @Parameter
+    int featureVersion;
+
     private static final int SEED_COUNT = Integer.getInteger("storage.seedCount", 60);
 
     @Test
@@ -53,7 +62,7 @@ class StoreModelTest {
 
     @Test
     void checkerDetectsLostDurableWrites() {
-        StoreFixture fixture = StoreFixture.startStore(1);
+        StoreFixture fixture = StoreFixture.startStore(1, featureVersion);
         ModelChecker checker = new ModelChecker(fixture);
         SimulatedDisk.Snapshot emptyStore = fixture.disk.captureSnapshot();
         for (int step = 0; step < 30; step++) {
@@ -66,7 +75,7 @@ class StoreModelTest {
     }
 
     /** Returns the counters that are not zero. */
-    private static Map<String, Long> runSeeds(boolean flipBits, boolean adoption) {
+    private Map<String, Long> runSeeds(boolean flipBits, boolean adoption) {
         Map<String, Long> counts = new TreeMap<>();
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             try {
@@ -83,9 +92,10 @@ class StoreModelTest {
         return counts;
     }
 
-    private static StoreFixture runSeed(long seed, boolean flipBits, boolean adoption) {
+    private StoreFixture runSeed(long seed, boolean flipBits, boolean adoption) {
         StoreFixture fixture = new StoreFixture(
                 seed, adoption ? StorageSettings.TINY.withAdoption(AdoptionSettings.TINY) : StorageSettings.TINY);
+        fixture.featureVersion = featureVersion;
         fixture.openStore();
         RandomGenerator random = fixture.simulation.getRandom();
         fixture.node.setMaxThreadDelayNanos(100_000L << random.nextInt(8));

@@ -220,7 +220,7 @@ public final class Catalog {
                 "storage.segment.bytes",
                 "segmentBytes",
                 createRange("bytes", 16 * KIB, GIB),
-                "The size at which a partition starts a new segment file.");
+                "The largest size of a segment file. A partition that retains less than four times this uses smaller segments.");
         storage.expose(
                 "storage.writer.threads",
                 "writerThreadCount",

@@ -80,11 +80,12 @@ final class SampleData {
         for (NodeSpec broker : cluster.getBrokers()) {
             var logDirectory = cluster.getDirectory()
                     .getDataDirectory(broker.id())
-                    .resolve("logs")
+                    .resolve("logs/extents-0")
                     .toFile();
             assertThat(Polling.waitUntil(
                             StockClients.TIMEOUT,
-                            () -> logDirectory.list((_, name) -> name.endsWith(".extent")).length > 0))
+                            () -> logDirectory.exists()
+                                    && logDirectory.list((_, name) -> name.endsWith(".extent")).length > 0))
                     .as("brokerId=%d writes a checkpoint with an extent", broker.id())
                     .isTrue();
         }

@@ -142,7 +142,7 @@ class DiskFaultTest {
 
     /** Flips one bit in the first batch of every segment. */
     private static void damageSegments(Path dataDirectory) throws IOException {
-        try (Stream<Path> files = Files.list(dataDirectory.resolve("logs"))) {
+        try (Stream<Path> files = Files.walk(dataDirectory.resolve("logs"))) {
             for (Path segment :
                     files.filter(file -> file.toString().endsWith(".segment")).toList()) {
                 byte[] content = Files.readAllBytes(segment);

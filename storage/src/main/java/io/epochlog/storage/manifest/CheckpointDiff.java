@@ -1,0 +1,73 @@
+package io.epochlog.storage.manifest;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.Checkpoint;
+import io.epochlog.storage.LogImage;
+import io.epochlog.storage.ReleasedSegment;
+import io.epochlog.storage.Segment;
+import io.epochlog.storage.StoredLog;
+import io.epochlog.storage.segment.SegmentList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the manifest entry that turns one checkpoint into the next. {@link ManifestState} is its inverse. */
+final class CheckpointDiff {
+    /** Keeps frames small, because damage to the same frame of both copies loses the manifest. */
+    private static final int MAX_SEGMENTS_PER_RECORD = 256;
+
+    private CheckpointDiff() {}
+
+    /** Passes the entry's records to {@code output}. Without {@code previous}, the entry is a snapshot. */
+    @SuppressWarnings("ReferenceEquality")
+    static void emitRecords(@Nullable Checkpoint previous, Checkpoint next, Consumer<ManifestRecord> output) {
+        Map<PartitionId, LogImage> previousLogs = new LinkedHashMap<>();
+        Set<String> previousReleasedPaths = new LinkedHashSet<>();
+        if (previous != null) {
+            previous.logs().forEach(image -> previousLogs.put(image.partitionId(), image));
+            previous.releasedSegments().forEach(segment -> previousReleasedPaths.add(segment.getPath()));
+        }
+        for (LogImage image : next.logs()) {
+            LogImage previousImage = previousLogs.remove(image.partitionId());
+            if (image != previousImage) {
+                emitLogRecords(previousImage, image, output);
+            }
+        }
+        previousLogs.keySet().forEach(partitionId -> output.accept(new ManifestRecord.RemoveLog(partitionId)));
+        for (ReleasedSegment segment : next.releasedSegments()) {
+            if (!previousReleasedPaths.remove(segment.getPath())) {
+                output.accept(new ManifestRecord.PutReleasedSegment(segment));
+            }
+        }
+        previousReleasedPaths.forEach(path -> output.accept(new ManifestRecord.RemoveReleasedSegment(path)));
+        output.accept(new ManifestRecord.Commit(next.withLogs(List.of(), List.of())));
+    }
+
+    private static void emitLogRecords(@Nullable LogImage previous, LogImage next, Consumer<ManifestRecord> output) {
+        PartitionId partitionId = next.partitionId();
+        StoredLog log = next.storedLog();
+        output.accept(new ManifestRecord.PutLog(next.withContent(List.of(), log.withSegments(List.of(), List.of()))));
+        if (previous == null
+                || !previous.history().equals(next.history())
+                || !previous.storedLog().batchEpochs().equals(log.batchEpochs())) {
+            output.accept(new ManifestRecord.PutEpochs(partitionId, next.history(), log.batchEpochs()));
+        }
+        SegmentList segments = log.getSegmentList();
+        SegmentList previousSegments = previous == null
+                ? SegmentList.copyOf(List.of())
+                : previous.storedLog().getSegmentList();
+        previousSegments.listSegmentsNotIn(segments).stream()
+                .map(Segment::baseOffset)
+                .filter(baseOffset -> segments.findByBaseOffset(baseOffset) == null)
+                .gather(Gatherers.windowFixed(MAX_SEGMENTS_PER_RECORD))
+                .forEach(baseOffsets -> output.accept(new ManifestRecord.RemoveSegments(partitionId, baseOffsets)));
+        segments.listSegmentsNotIn(previousSegments).stream()
+                .gather(Gatherers.windowFixed(MAX_SEGMENTS_PER_RECORD))
+                .forEach(changed -> output.accept(new ManifestRecord.PutSegments(partitionId, changed)));
+    }
+}
