@@ -1,5 +1,6 @@
 package io.epochlog.broker;
 
+import io.epochlog.metadata.Generations;
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.DiskReport;
@@ -22,17 +23,19 @@ final class IncarnationCycle implements StorageListener {
     private final ControllerClient controller;
     private final ReplicaManager replicas;
     private boolean registering;
-    private boolean damageUnreported;
+    private boolean registrationDue;
 
     IncarnationCycle(LogStore store, ControllerClient controller, ReplicaManager replicas) {
         this.store = store;
         this.controller = controller;
-        this.replicas = replicas;
+        this.replicas = replicas; controller.setRecoveryListener(this::registerAgain);
     }
 
     @Override
-    public void handleDamage() {
-        damageUnreported = true;
+    public void handleDamage() { registerAgain(); }
+
+ private void registerAgain() {
+        registrationDue = true;
         if (!registering) {
             register();
         }
@@ -41,7 +44,7 @@ final class IncarnationCycle implements StorageListener {
     void register() {
         registering = true;
         replicas.endIncarnation(() -> {
-            damageUnreported = false;
+            registrationDue = false;
             DiskReport report = store.getDiskReport();
             controller.register(report, () -> recordRegistration(report));
         });
@@ -50,8 +53,9 @@ final class IncarnationCycle implements StorageListener {
     private void recordRegistration(DiskReport report) {
         BrokerIncarnation identity = Objects.requireNonNull(controller.getIdentity());
         UUID clusterId = Objects.requireNonNull(controller.getImage().getClusterId());
-        store.beginIncarnation(clusterId, identity.incarnation(), report, () -> {
-            if (damageUnreported) {
+        if (Generations.extractFromIncarnation(report.walPosition().incarnation()) < controller.getImage().getGeneration()) { LineageReporter.reportLineages(store, controller); }
+ store.beginIncarnation(clusterId, identity.incarnation(), report, () -> {
+            if (registrationDue) {
                 register();
             } else {
                 registering = false;

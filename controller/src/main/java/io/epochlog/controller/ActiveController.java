@@ -1,5 +1,9 @@
 package io.epochlog.controller;
 
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.function.Consumer;
+import java.nio.ByteBuffer;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerState;
@@ -41,7 +45,7 @@ final class ActiveController {
     private final TopicOperations topics;
     private final LeaderBalancer balancer;
     private final FeatureUpgrade upgrade;
-    private final Runnable maintenanceTrigger;
+    private final BarrierTracker barriers; private final long activationId; private final Runnable barrierTrigger; private final Runnable maintenanceTrigger;
     private final Runnable balanceTrigger;
     private final Runnable drainTrigger;
     private final Runnable reassignmentTrigger;
@@ -54,7 +58,7 @@ final class ActiveController {
             Map<Integer, Endpoint> voters,
             ControllerSettings settings,
             MetadataLog log,
-            Supplier<ControllerState> committedState) {
+            Supplier<ControllerState> committedState, BrokerReports reports) {
         this.runtime = runtime;
         this.voters = voters;
         this.log = log;
@@ -72,7 +76,9 @@ final class ActiveController {
         topics = new TopicOperations(this::createPlacer, elections);
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
-        maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
+        barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
+ activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
+ barrierTrigger = queue.createTrigger(barriers::runRound); maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
         balanceTrigger = queue.createTrigger(balancer::runRound);
         reassignmentTrigger = queue.createTrigger(reassignments::runRound);
         drainTrigger = queue.createTrigger(new BrokerDrainer(elections, detector::getObservedMs)::runRound);
@@ -86,7 +92,7 @@ final class ActiveController {
                         new UUID(runtime.random().nextLong(), runtime.random().nextLong())));
                 FeatureUpgrade.raiseVersion(batch, settings.initialFeatureVersion());
             }
-            batch.addRecord(
+            recordActivation(batch); batch.addRecord(
                     new ControllerRecord.SetNextProducerId(batch.getState().getNextProducerId()));
             batch.addCommitCallback(onCommitted);
         });
@@ -129,7 +135,7 @@ final class ActiveController {
     }
 
     void runTick() {
-        detector.runTick();
+        detector.runTick(); barrierTrigger.run();
         drainTrigger.run();
         reassignmentTrigger.run();
         long nowMs = detector.getObservedMs();
@@ -149,10 +155,19 @@ final class ActiveController {
         detector.close();
     }
 
-    /** Adds the request's records to {@code batch}, and returns the reply to send once they have committed. */
-    ControllerReply executeRequest(WriteBatch batch, ControllerRequest request) {
-        return batch.runAtomically(() -> dispatchRequest(batch, request));
-    }
+    /** Follows a change of a broker's report. */
+ void handleReport() { if (!committedState.get().getImage().getHistory().isStable()) { barrierTrigger.run(); } }
+
+ /** Adds the request's records to {@code batch}, and calls {@code replySender} once they have taken effect. */
+ void executeRequest(WriteBatch batch, ControllerRequest request, Consumer<ControllerReply> replySender) {
+ ControllerReply reply = batch.runAtomically(() -> barriers.executeRequest(batch, request, () -> dispatchRequest(batch, request)));
+ barriers.scheduleReply(batch, request, reply, () -> replySender.accept(reply));
+ }
+
+ private void recordActivation(WriteBatch batch) {
+ MetadataImage image = batch.getImage();
+ if (image.getFeatureVersion() >= FeatureVersion.V2 && image.getHistory().getActivationId() != activationId) {
+ batch.changeImage(new MetadataRecord.BeginActivation(activationId, image.getIndex())); } }
 
     private void updateLiveness(WriteBatch batch) {
         if (membership.updateLiveness(batch, settings.batchRecordLimit())) {
@@ -194,7 +209,8 @@ final class ActiveController {
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
-            case ControllerRequest.FinalizeUpgrade _ -> upgrade.finalizeUpgrade(batch);
+            case ControllerRequest.FinalizeUpgrade _ -> { upgrade.finalizeUpgrade(batch); recordActivation(batch); batch.addBarrier(); }
+ case ControllerRequest.RestoreLineages restore -> restoreLineages(batch, restore);
         }
         return reply;
     }
@@ -211,13 +227,20 @@ final class ActiveController {
                 batch.getState().getLineage(request.partitionId()).listAncestry(request.epoch(), MAX_LINEAGE_ENTRIES));
     }
 
-    private void decommissionBroker(WriteBatch batch, int brokerId) {
+    private static void restoreLineages(WriteBatch batch, ControllerRequest.RestoreLineages request) {
+ request.entriesByPartition().forEach((partitionId, entries) -> {
+ batch.countInputs(entries.size());
+ ByteBuffer union = batch.getImage().findPartition(partitionId) == null ? null : batch.getState().getLineage(partitionId).encodeUnion(entries);
+ if (union != null) { batch.addRecord(new ControllerRecord.PutLineage(partitionId, union)); }
+ }); }
+
+ private void decommissionBroker(WriteBatch batch, int brokerId) {
         RequestException.requireBroker(batch.getImage(), brokerId);
         membership.setDecommissioning(batch, brokerId, true);
-        reassignments.addPendingReplicas(batch, brokerId);
+        
         ReplicaPlacer placer = createPlacer(batch.getState());
         for (PartitionId partitionId :
-                batch.getState().getPartitionIndex().getLoad(brokerId).partitions()) {
+                Reassignments.listPresentAndPendingReplicas(batch, brokerId)) {
             reassignments.reassignPartition(
                     batch,
                     partitionId,

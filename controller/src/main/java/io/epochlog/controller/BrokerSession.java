@@ -5,7 +5,6 @@ import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.PeerConnection;
@@ -69,7 +68,7 @@ final class BrokerSession {
 
     void sendStatus() {
         sendMessage(new ControllerMessage.Status(
-                activationIndex, controller.getCommittedState().getLastIncarnation(brokerId)));
+                activationIndex, controller.getCommittedState().getLastIncarnation(brokerId), null));
     }
 
     void sendMessage(ControllerMessage message) {
@@ -176,8 +175,7 @@ final class BrokerSession {
         }
         controller.getQueue().addOperation(batch -> {
             batch.countInputs(1);
-            ControllerReply reply = controller.executeRequest(batch, message.request());
-            batch.addCommitCallback(() -> {
+            controller.executeRequest(batch, message.request(), reply -> {
                 pushDeltas();
                 sendMessage(new ControllerMessage.Reply(
                         message.requestId(),

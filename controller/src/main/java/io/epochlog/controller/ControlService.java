@@ -1,5 +1,8 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.protocol.MetadataReport;
+import java.util.function.Predicate;
+import java.util.Objects;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.MetadataRecord;
@@ -22,11 +25,12 @@ final class ControlService {
     private static final int MAX_PUSH_BYTES_PER_DELTA = 4 << 20;
 
     private final ControllerSettings settings;
-    private final DeltaLog deltaLog;
+    private final DeltaLog deltaLog; private final BrokerReports reports; private final Predicate<MetadataReport> reportListener;
     private final Set<Link> links = new LinkedHashSet<>();
-    private @Nullable Function<PeerConnection, BrokerSession> sessionFactory;
+    private @Nullable Function<PeerConnection, BrokerSession> sessionFactory; private @Nullable String inactiveReason;
 
-    ControlService(ControllerSettings settings, DeltaLog deltaLog) {
+    /** {@code reportListener} gets each report, and returns whether its broker may be served. */
+ ControlService(ControllerSettings settings, DeltaLog deltaLog, BrokerReports reports, Predicate<MetadataReport> reportListener) { this.reports = reports; this.reportListener = reportListener;
         this.settings = settings;
         this.deltaLog = deltaLog;
     }
@@ -46,7 +50,9 @@ final class ControlService {
         }
     }
 
-    void announceDeactivation() {
+    void setInactiveReason(@Nullable String reason) { inactiveReason = reason; }
+
+void announceDeactivation() {
         sessionFactory = null;
         for (Link link : links) {
             link.session = null;
@@ -95,7 +101,7 @@ final class ControlService {
         for (Iterator<Link> iterator = links.iterator(); iterator.hasNext(); ) {
             Link link = iterator.next();
             if (++link.idleTicks > maxIdleTicks) {
-                link.connection.close();
+                link.connection.close(); reports.removeReport(link.connection);
                 iterator.remove();
             }
         }
@@ -104,7 +110,7 @@ final class ControlService {
     private final class Link implements PeerListener {
         private final PeerConnection connection;
         private @Nullable BrokerSession session;
-        private long idleTicks;
+        private long idleTicks; private boolean refusing;
 
         Link(PeerConnection connection) {
             this.connection = connection;
@@ -114,14 +120,17 @@ final class ControlService {
         public void handleMessage(ByteBuffer bytes) {
             idleTicks = 0;
             if (BrokerMessage.isPropose(bytes)) {
-                if (session != null) {
-                    session.queueProposals(bytes);
+                if (session != null && !refusing) { session.queueProposals(bytes);
                 }
                 return;
             }
             BrokerMessage message = connection.decodeMessage(BrokerMessage.CODEC, bytes);
-            if (session != null) {
-                session.handleMessage(message);
+            if (message instanceof BrokerMessage.Ping ping) {
+ MetadataReport report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY);
+ reports.putReport(connection, report);
+ refusing = !reportListener.test(report);
+ }
+ if (session != null && !refusing) { session.handleMessage(message);
             } else if (message instanceof BrokerMessage.Ping) {
                 sendStandbyStatus();
             }
@@ -129,14 +138,14 @@ final class ControlService {
 
         @Override
         public void handleClose(CloseReason reason) {
-            links.remove(this);
+            links.remove(this); reports.removeReport(connection);
             if (session != null) {
                 session.handleClose();
             }
         }
 
         void sendStandbyStatus() {
-            connection.sendMessage(ControllerMessage.CODEC, ControllerMessage.Status.STANDBY);
+            connection.sendMessage(ControllerMessage.CODEC, new ControllerMessage.Status(0, 0, inactiveReason));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.metadata.MetadataImage;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.state.ControllerState;
@@ -152,8 +153,8 @@ public final class ControllerWarmUp {
         operation.accept(batch);
         LogEntry entry = LogEntry.decodeEntry(new LogEntry(entryIndex, batch.getRecords())
                 .encodeEntry(batch.getImage().getFeatureVersion()));
-        state.replayRecords(++entryIndex, entry.records());
-        deltaLog.appendDelta(entryIndex - 1, state.getImage(), entry.listImageRecords());
+        MetadataImage previousImage = state.getImage(); state.replayRecords(++entryIndex, entry.records());
+        deltaLog.appendDelta(previousImage, state.getImage(), entry.listImageRecords());
     }
 
     /** Keeps imaginary elections out of the node's metrics. */

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.metadata.Generations;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
@@ -18,15 +19,18 @@ final class Credibility {
     /**
      * R8: a report is credible if its broker is in the recorded ISR, and no registration after the recorded one found
      * data of the partition missing. A dead pair keeps its incarnation through a StartEpoch, and so keeps its losses.
+     * R16: a recovered member may have left the ISR after the image that names it.
      */
     static boolean isCredible(ControllerState state, PartitionId partitionId, PartitionState partition, int brokerId) {
         BrokerIncarnation member = partition.findIsrMember(brokerId);
-        return member != null && !state.getEvidence(brokerId).losses().hasLossAfter(partitionId, member.incarnation());
+        return member != null && !Generations.isRecoveredIncarnation(member.incarnation()) && !state.getEvidence(brokerId).losses().hasLossAfter(partitionId, member.incarnation());
     }
 
     /** R8: returns whether the whole disk is empty, replaced, damaged or older than {@code knownPosition}. */
     static boolean isDiskLost(BrokerEvidence evidence, WalPosition knownPosition, DiskReport report) {
-        return !report.directoryId().equals(evidence.registration().directoryId())
+        // A recovered image has no directory IDs; the broker's own flags cover its earlier losses.
+ boolean directoryKnown = !Generations.isRecoveredIncarnation(evidence.registration().incarnation());
+ return (directoryKnown && !report.directoryId().equals(evidence.registration().directoryId()))
                 || report.allPartitionsDamaged()
                 || report.walPosition().compareTo(knownPosition) < 0;
     }

@@ -22,10 +22,10 @@ final class DeltaLog {
         this.retainedBytes = retainedBytes;
     }
 
-    /** {@code records} lead from the image at {@code previousIndex} to {@code image}. */
-    void appendDelta(long previousIndex, MetadataImage image, List<MetadataRecord> records) {
+    /** {@code records} lead from {@code previousImage} to {@code image}. */
+ void appendDelta(MetadataImage previousImage, MetadataImage image, List<MetadataRecord> records) { long previousIndex = previousImage.getIndex();
         ByteBuffer bytes = new RecordList(records).encodePayload(image.getFeatureVersion());
-        deltasByPreviousIndex.put(previousIndex, new ControllerMessage.Delta(previousIndex, image.getIndex(), bytes));
+        deltasByPreviousIndex.put(previousIndex, new ControllerMessage.Delta(previousIndex, image.getIndex(), bytes, previousImage.getHistory().getActivationId()));
         totalBytes += bytes.remaining();
         while (totalBytes > retainedBytes && deltasByPreviousIndex.size() > 1) {
             totalBytes -=

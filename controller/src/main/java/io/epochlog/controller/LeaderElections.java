@@ -28,7 +28,7 @@ final class LeaderElections {
 
     /** R7: the live ISR members, in their recorded incarnations. R3: any live replica, before the first StartEpoch. */
     static List<BrokerIncarnation> listCleanCandidates(MetadataImage image, PartitionState partition) {
-        return partition.lastStart() == null
+        return partition.lastStart() == null && !partition.hasRecoveredMember()
                 ? listLiveIncarnations(image, partition.replicas())
                 : partition.isr().stream().filter(image::isLive).toList();
     }

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import java.util.TreeSet;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
@@ -59,16 +60,11 @@ final class Reassignments {
         candidates.add(partitionId);
     }
 
-    /** Puts {@code brokerId} into every assignment that is about to include it, so that its load is complete. */
-    void addPendingReplicas(WriteBatch batch, int brokerId) {
-        for (PartitionId partitionId : batch.getState().getOriginalAssignments().keySet()) {
-            PartitionState partition = batch.getPartition(partitionId);
-            if (partition.targetReplicas().contains(brokerId)
-                    && !partition.replicas().contains(brokerId)) {
-                addTargetReplicas(batch, partitionId, partition);
-            }
-        }
-    }
+    /** Returns the partitions whose assignment includes {@code brokerId}, or is about to. */
+ static Set<PartitionId> listPresentAndPendingReplicas(WriteBatch batch, int brokerId) {
+ Set<PartitionId> partitionIds = new TreeSet<>(batch.getState().getPartitionIndex().getLoad(brokerId).partitions());
+ batch.getState().getOriginalAssignments().keySet().stream().filter(partitionId -> batch.getPartition(partitionId).targetReplicas().contains(brokerId)).forEach(partitionIds::add);
+ return partitionIds; }
 
     void cancelReassignment(WriteBatch batch, PartitionId partitionId) {
         if (RequestException.requirePartition(batch.getImage(), partitionId)
@@ -126,7 +122,8 @@ final class Reassignments {
         List<MoveWindow> windows = partition.getCombinedReplicas().stream()
                 .map(brokerId -> getWindow(stepWindows, brokerId))
                 .toList();
-        if (!windows.stream().allMatch(MoveWindow::hasRoom)) {
+        // R16: a recovery must know every broker that can hold committed records.
+ if (batch.getState().isAwaitingBarrier(partitionId) || !windows.stream().allMatch(MoveWindow::hasRoom)) {
             return false;
         }
         List<Integer> targetReplicas = partition.targetReplicas();
@@ -137,11 +134,11 @@ final class Reassignments {
         List<Integer> originalReplicas = batch.getState().getOriginalReplicas(partitionId);
         if (!partition.replicas().containsAll(targetReplicas)) {
             addTargetReplicas(batch, partitionId, partition);
-        } else if (partition.leader() == null || !partition.isEpochStarted()) {
+        } else if (partition.leader() == null || !partition.isEpochStarted() || partition.hasRecoveredMember()) {
             return true;
         } else if (haveLeftIsr(partition)
                 && targetReplicas.stream()
-                        .allMatch(brokerId -> inSyncIds.contains(brokerId) || originalReplicas.contains(brokerId))) {
+                        .allMatch(brokerId -> inSyncIds.contains(brokerId) || originalReplicas.contains(brokerId))) { batch.addBarrier();
             batch.putPartition(
                     partitionId, PartitionTransitions.changeAssignment(partition, targetReplicas, List.of()));
             batch.addRecord(new ControllerRecord.PutOriginalReplicas(partitionId, List.of()));

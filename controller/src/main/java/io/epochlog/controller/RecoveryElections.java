@@ -55,10 +55,10 @@ final class RecoveryElections {
         long receivedMs = previous != null && previous.sender().equals(sender) && previous.epoch() == proposal.epoch()
                 ? previous.receivedMs()
                 : clockMs.getAsLong();
-        reportsByBroker.put(sender.brokerId(), new Report(sender, proposal.epoch(), proposal.position(), receivedMs));
+        reportsByBroker.put(sender.brokerId(), new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), receivedMs));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
-        if (isDecidable(batch.getState(), partitionId, partition, validReports)) {
+        if (isDecidable(batch.getState(), partitionId, partition, validReports) || isDecidableAfterRecovery(batch.getImage(), partition, validReports)) {
             completeElection(batch, partitionId, selectHighest(batch, partition, validReports), ElectionKind.RECOVERY);
         }
     }
@@ -77,7 +77,16 @@ final class RecoveryElections {
                 || (credibleTimesMs.length >= 2 && clockMs.getAsLong() - credibleTimesMs[1] >= recoveryWaitMs);
     }
 
-    /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
+    /**
+ * R16: the true ISR is unknown, but it had two members, so one of them is among any intact logs of all replicas but
+ * one. That member has stopped following the old leader, which therefore commits nothing more.
+ */
+ private static boolean isDecidableAfterRecovery(MetadataImage image, PartitionState partition, List<Report> validReports) {
+ return partition.hasRecoveredMember() && image.getHistory().isGenerationStable()
+ && validReports.stream().filter(report -> !report.logLost()).count() >= partition.getCombinedReplicas().size() - 1;
+ }
+
+ /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
     private BrokerIncarnation selectHighest(WriteBatch batch, PartitionState partition, List<Report> validReports) {
         LogPosition highest =
                 Collections.max(validReports.stream().map(Report::position).toList());
@@ -172,5 +181,5 @@ final class RecoveryElections {
                 .toList();
     }
 
-    private record Report(BrokerIncarnation sender, int epoch, LogPosition position, long receivedMs) {}
+    private record Report(BrokerIncarnation sender, int epoch, LogPosition position, boolean logLost, long receivedMs) {}
 }

@@ -101,7 +101,7 @@ final class RegistrationHandler {
                     message.sequence(),
                     Objects.requireNonNull(state.getImage().getClusterId()),
                     broker.identity().incarnation(),
-                    state.getImage().getIndex()));
+                    state.getImage().getIndex(), state.getEvidence(brokerId).losses().diskIncarnation()));
         });
     }
 

@@ -1,5 +1,7 @@
 package io.epochlog.controller;
 
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerState;
@@ -23,12 +25,12 @@ final class WriteBatch {
     private final List<ControllerRecord> records = new ArrayList<>();
     private final List<Runnable> commitCallbacks = new ArrayList<>();
     private final Map<Integer, Integer> electionCounts = new HashMap<>();
-    private ControllerState state;
+    private final long committedBarrier;
+private ControllerState state;
     private int inputCount;
 
     WriteBatch(ControllerState committedState) {
-        state = committedState.createCopy();
-    }
+        state = committedState.createCopy(); committedBarrier = getImage().getHistory().lastBarrier(); }
 
     ControllerState getState() {
         return state;
@@ -73,7 +75,13 @@ final class WriteBatch {
         changeImage(new MetadataRecord.PutPartition(partitionId, partition));
     }
 
-    /** Runs {@code callback} once everything that this batch read and wrote is known to be committed. */
+    /** R16: marks this entry as one that a recovery must not undo. Call before adding the records concerned. */
+ void addBarrier() {
+ MetadataHistory history = getImage().getHistory();
+ if (getImage().getFeatureVersion() >= FeatureVersion.V2 && history.lastBarrier() == committedBarrier) {
+ changeImage(new MetadataRecord.SetBarriers(committedBarrier + 1, history.stableBarrier())); } }
+
+ /** Runs {@code callback} once everything that this batch read and wrote is known to be committed. */
     void addCommitCallback(Runnable callback) {
         commitCallbacks.add(callback);
     }

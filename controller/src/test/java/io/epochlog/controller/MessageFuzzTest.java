@@ -51,9 +51,9 @@ class MessageFuzzTest {
         checkParser(
                 listBrokerMessages().stream().map(BrokerMessage.CODEC::encode).toList(), BrokerMessage.CODEC::decode);
         List<ControllerMessage> controllerMessages = List.of(
-                new ControllerMessage.Deltas(List.of(new ControllerMessage.Delta(1, 2, records))),
+                new ControllerMessage.Deltas(List.of(new ControllerMessage.Delta(1, 2, records, 0))),
                 new ControllerMessage.SnapshotChunk(1, 0, 1, records),
-                new ControllerMessage.Registered(1, partitionId.topicId(), 1, 1),
+                new ControllerMessage.Registered(1, partitionId.topicId(), 1, 1, 0),
                 new ControllerMessage.Reply(1, 1, cluster.sendRequest(new ControllerRequest.DescribeControllers())),
                 new ControllerMessage.Reply(1, 1, new ControllerReply.Failure(ControllerError.INVALID_TOPIC, "text")));
         checkParser(
@@ -121,7 +121,7 @@ class MessageFuzzTest {
                         new PartitionProposal.StartEpoch(
                                 partitionId, state.version(), new LineageEntry(state.epoch(), 0, -1), state.isr()),
                         new PartitionProposal.ChangeIsr(partitionId, state.epoch(), state.version(), state.isr()),
-                        new PartitionProposal.ReportPosition(partitionId, state.epoch(), LogPosition.EMPTY),
+                        new PartitionProposal.ReportPosition(partitionId, state.epoch(), LogPosition.EMPTY, false),
                         new PartitionProposal.HandOver(partitionId, state.epoch(), false))));
         messages.add(new BrokerMessage.Register(
                 topicId,

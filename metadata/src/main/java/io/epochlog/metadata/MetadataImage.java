@@ -27,7 +27,7 @@ public final class MetadataImage {
             TreePSet.empty(),
             SecurityImage.EMPTY,
             DEFAULT_REASSIGNMENT_THROTTLE,
-            FeatureVersion.V1);
+            FeatureVersion.V1, MetadataHistory.EMPTY);
 
     private final long index;
     private final @Nullable UUID clusterId;
@@ -38,6 +38,7 @@ public final class MetadataImage {
     private final SecurityImage security;
     private final long reassignmentThrottle;
     private final int featureVersion;
+ private final MetadataHistory history;
 
     private MetadataImage(
             long index,
@@ -48,7 +49,7 @@ public final class MetadataImage {
             PSortedSet<UUID> deletedTopicIds,
             SecurityImage security,
             long reassignmentThrottle,
-            int featureVersion) {
+            int featureVersion, MetadataHistory history) {
         this.index = index;
         this.clusterId = clusterId;
         this.brokers = brokers;
@@ -57,7 +58,7 @@ public final class MetadataImage {
         this.deletedTopicIds = deletedTopicIds;
         this.security = security;
         this.reassignmentThrottle = reassignmentThrottle;
-        this.featureVersion = featureVersion;
+        this.featureVersion = featureVersion; this.history = history;
     }
 
     public long getIndex() {
@@ -73,7 +74,18 @@ public final class MetadataImage {
         return featureVersion;
     }
 
-    public SecurityImage getSecurity() {
+    public MetadataHistory getHistory() { return history; }
+
+ /** Returns 0 unless the metadata was recovered from the brokers. */
+ public int getGeneration() { return Generations.extractFromIndex(index); }
+
+ /** R16: returns whether this image equals or continues another. A generation continues every earlier one. */
+ public boolean descendsFrom(long activationId, long imageIndex) {
+ return Generations.extractFromIndex(imageIndex) < getGeneration() || history.containsImage(index, activationId, imageIndex); }
+
+ public boolean descendsFrom(MetadataImage other) { return descendsFrom(other.history.getActivationId(), other.index); }
+
+ public SecurityImage getSecurity() {
         return security;
     }
 
@@ -131,11 +143,14 @@ public final class MetadataImage {
         PSortedSet<UUID> newDeletedIds = deletedTopicIds;
         SecurityImage newSecurity = security;
         long newThrottle = reassignmentThrottle;
-        int newFeatureVersion = featureVersion;
+        int newFeatureVersion = featureVersion; MetadataHistory newHistory = history;
         for (MetadataRecord record : records) {
             switch (record) {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
                 case MetadataRecord.SetFeatureVersion(int version) -> newFeatureVersion = version;
+ case MetadataRecord.BeginActivation activation -> newHistory = newHistory.addActivation(activation);
+ case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
+ case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
                 case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
                 case MetadataRecord.PutBroker(BrokerState broker) ->
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
@@ -173,7 +188,7 @@ public final class MetadataImage {
                 newDeletedIds,
                 newSecurity,
                 newThrottle,
-                newFeatureVersion);
+                newFeatureVersion, newHistory);
     }
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
@@ -188,7 +203,8 @@ public final class MetadataImage {
         if (reassignmentThrottle != DEFAULT_REASSIGNMENT_THROTTLE) {
             records.add(new MetadataRecord.SetReassignmentThrottle(reassignmentThrottle));
         }
-        brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
+        history.addRecords(records);
+brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         security.addRecords(records);
         deletedTopicIds.forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
         return new ImageRecordList(records, List.copyOf(topics.values()));

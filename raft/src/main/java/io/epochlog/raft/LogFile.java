@@ -143,7 +143,7 @@ final class LogFile {
         String damagedPath = snapshotDamaged ? SnapshotFile.PATH : PATH + " or " + SnapshotFile.PATH;
         if (config.getPeerIds().isEmpty()) {
             throw new OperatorException(damagedPath + " is damaged or missing, and no other controller holds a copy;"
-                    + " restore the data directory from a backup");
+                    + " move the content of the data directory away and run 'epochlog cluster recover'");
         }
         LOGGER.warn(
                 "{} is damaged or missing; keeping a copy with the suffix .damaged and recovering from voterIds={}",

@@ -77,7 +77,7 @@ final class StateMachineAdapter implements StateMachine {
         int entryTerm = state.log().getLogEntry(commitIndex).getTerm();
         if (operation instanceof ByteBuffer payload) {
             bytesSinceSnapshot += payload.remaining();
-            events.add(() -> listener.applyEntry(commitIndex, payload.slice()));
+            events.add(() -> listener.applyEntry(commitIndex, payload.slice())); if (entryTerm >= fenceTerm) { events.add(listener::handleNewEntry); }
         } else if (state.role() == RaftRole.LEADER && entryTerm == state.term() && queuedActiveTerm == INACTIVE) {
             queuedActiveTerm = entryTerm;
             events.add(() -> activateListener(entryTerm));

@@ -32,7 +32,7 @@ final class RecoveryCandidate implements Role {
         if (!closed) {
             context.proposals()
                     .submitProposal(
-                            new PartitionProposal.ReportPosition(log.getPartitionId(), epoch, log.getEndPosition()));
+                            new PartitionProposal.ReportPosition(log.getPartitionId(), epoch, log.getEndPosition(), context.controller().isLogLost(log.getPartitionId())));
         }
     }
 }

@@ -1,5 +1,9 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.PartitionId;
+import java.util.Objects;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -46,14 +50,18 @@ public final class ControllerClient implements ControllerChannel {
     private final BrokerDiskStatus diskStatus;
     private final UUID processId;
     private final ControllerLinks links;
-    private final MetadataReplica replica = new MetadataReplica(this::publishUpdate);
+    private final MetadataStore store; private final MetadataReplica replica; private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
     private final PendingRequests requests;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
-    private int sequence;
+    private Runnable recoveryListener = () -> {}; private @Nullable UUID directoryClusterId; private int sequence;
     private @Nullable Attempt attempt;
     private ControllerMessage.@Nullable Registered registration;
     private @Nullable BrokerIncarnation identity;
+ /** Whether the losses that {@code registration} revealed are durably flagged. */
+ private boolean lossesFlagged;
+
+ private long lossReviewIndex;
 
     /** The oldest heartbeat reply that the image does not reflect yet. */
     private ControllerMessage.@Nullable HeartbeatAck pendingAck;
@@ -61,7 +69,8 @@ public final class ControllerClient implements ControllerChannel {
     private long lastConfirmationMs;
     private long lastWarningMs;
 
-    public ControllerClient(
+    /** Reads the persisted metadata, which blocks. */
+public ControllerClient(
             NodeRuntime runtime,
             Map<Integer, Endpoint> controllers,
             BrokerProfile profile,
@@ -73,8 +82,8 @@ public final class ControllerClient implements ControllerChannel {
         this.settings = settings;
         this.diskStatus = diskStatus;
         processId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
-        requests = new PendingRequests(runtime.loop());
-        links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
+        requests = new PendingRequests(runtime.loop(), this::describeDelay);
+        links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener()); store = new MetadataStore(runtime, links::sendChangedReport); replica = new MetadataReplica(store, this::publishUpdate);
         lastWarningMs = runtime.loop().getMonotonicMs();
     }
 
@@ -87,16 +96,23 @@ public final class ControllerClient implements ControllerChannel {
         attempt = new Attempt(report, onRegistered);
         registration = null;
         identity = null;
-        replica.raiseMinimumIndex(report.metadataIndex());
+        directoryClusterId = report.clusterId(); replica.raiseMinimumIndex(report.metadataIndex());
         if (++sequence == 1) {
             runtime.network().listen(PeerService.CONTROL, connection -> new ProbeResponder(connection, processId));
-            runtime.loop().repeatEveryMs(settings.heartbeatIntervalMs(), this::runTick);
+            runtime.network().listen(PeerService.RECOVERY, connection -> new RecoveryResponder(connection, controllers.keySet(), store)); runtime.loop().repeatEveryMs(settings.heartbeatIntervalMs(), this::runTick);
             links.runTick();
         }
         sendRegistrationOrHeartbeat();
     }
 
-    @Override
+    /** R16: {@code listener} runs when a recovery has ended this incarnation, and must lead to a call of {@link #register}. */
+ public void setRecoveryListener(Runnable listener) { recoveryListener = listener; }
+
+ @Override public void awaitStableMetadata(Runnable task) { stabilityWaiters.awaitStability(getImage(), task); }
+
+ @Override public boolean isLogLost(PartitionId partitionId) { return store.getLostLogs().containsLog(partitionId); }
+
+ @Override
     public MetadataImage getImage() {
         return replica.getPublishedImage();
     }
@@ -145,7 +161,18 @@ public final class ControllerClient implements ControllerChannel {
         }
     }
 
-    private void runTick() {
+    private String describeDelay() {
+ String reason = links.findInactiveReason();
+ if (reason != null) { return ": " + reason; }
+ return links.getActiveId() < 0 || getImage().getHistory().isStable() ? "" : ": a majority of brokers has not persisted the latest change";
+ }
+
+ private void runTick() {
+ if (identity != null && lossReviewIndex != getImage().getIndex()) {
+ lossReviewIndex = getImage().getIndex();
+ store.putLostLogs(store.getLostLogs().removeResolved(getImage(), identity));
+ }
+ store.flushChanges();
         links.runTick();
         sendRegistrationOrHeartbeat();
         if (fetcher != null) {
@@ -155,10 +182,10 @@ public final class ControllerClient implements ControllerChannel {
         if (nowMs - Math.max(lastConfirmationMs, lastWarningMs) >= WARNING_INTERVAL_MS) {
             lastWarningMs = nowMs;
             LOG.warn(
-                    "No active controller among {} has confirmed the metadata of brokerId={} for {} ms or more",
+                    "No active controller among {} has confirmed the metadata of brokerId={} for {} ms or more{}",
                     controllers,
                     runtime.nodeId(),
-                    WARNING_INTERVAL_MS);
+                    WARNING_INTERVAL_MS, describeDelay());
         }
     }
 
@@ -189,7 +216,9 @@ public final class ControllerClient implements ControllerChannel {
         if (registered.sequence() != sequence || registration != null) {
             return;
         }
-        registration = registered;
+        if (store.hasImage() && !registered.clusterId().equals(store.getImage().getClusterId())) {
+ throw new RegistrationException(MetadataFile.PATH + " belongs to clusterId=" + store.getImage().getClusterId() + ", but the controllers serve clusterId=" + registered.clusterId()); }
+ registration = registered; lossesFlagged = false;
         if (fetcher == null) {
             replica.raiseMinimumIndex(registered.imageIndex());
             fetcher = new MetadataFetcher(runtime, controllers, settings, replica, registered.clusterId());
@@ -197,9 +226,26 @@ public final class ControllerClient implements ControllerChannel {
         }
         fetcher.raiseTargetIndex(registered.imageIndex());
         resumeSession();
-        checkRegistrationInImage();
-        completeRegistration();
-    }
+        checkRegistrationInImage(); flagLosses(registered, Objects.requireNonNull(attempt).report()); }
+
+ /** R16: the log store forgets its damage once the registration completes, so the flags must be durable before. */
+ private void flagLosses(ControllerMessage.Registered registered, DiskReport report) {
+ boolean diskLost = report.clusterId() == null || registered.diskLossIncarnation() > report.walPosition().incarnation();
+ Runnable onFlagged = () -> { if (registered.equals(registration)) { lossesFlagged = true; completeRegistration(); } };
+ if (diskLost || !report.damagedPartitions().isEmpty()) {
+ store.putLostLogs(store.getLostLogs().addLosses(diskLost, report.damagedPartitions()));
+ store.awaitDurable(onFlagged);
+ } else { onFlagged.run(); }
+ }
+
+ /** R16: a recovered image holds no running incarnation, so the broker registers again instead of stopping as superseded. */
+ private void endRegistrationBefore(int generation) {
+ if (registration == null || Generations.extractFromIncarnation(registration.incarnation()) >= generation) { return; }
+ LOG.warn("The metadata was recovered as generation={}; registering again", generation);
+ registration = null;
+ identity = null;
+ if (attempt == null) { recoveryListener.run(); } else { sequence++; }
+ }
 
     private void handleAck(ControllerMessage.HeartbeatAck ack) {
         if (fetcher != null) {
@@ -218,7 +264,7 @@ public final class ControllerClient implements ControllerChannel {
         }
     }
 
-    private void publishUpdate(MetadataUpdate update) {
+    private void publishUpdate(MetadataUpdate update) { endRegistrationBefore(update.image().getGeneration());
         checkRegistrationInImage();
         confirmImage();
         long startMs = runtime.loop().getMonotonicMs();
@@ -228,7 +274,7 @@ public final class ControllerClient implements ControllerChannel {
                 update.records().size(),
                 update.image().getIndex(),
                 runtime.loop().getMonotonicMs() - startMs);
-        completeRegistration();
+        stabilityWaiters.handleImage(update.image()); completeRegistration();
         requests.handleImage(update.image().getIndex());
     }
 
@@ -245,7 +291,7 @@ public final class ControllerClient implements ControllerChannel {
 
     /** R2: the broker acts only after it has applied metadata through its registration. */
     private void completeRegistration() {
-        if (attempt != null && registration != null && getImage().getIndex() >= registration.imageIndex()) {
+        if (attempt != null && registration != null && lossesFlagged && getImage().getIndex() >= registration.imageIndex()) {
             Runnable onRegistered = attempt.onRegistered();
             attempt = null;
             identity = new BrokerIncarnation(runtime.nodeId(), registration.incarnation());
@@ -258,7 +304,11 @@ public final class ControllerClient implements ControllerChannel {
 
     private final class LinkListener implements ControllerLinks.Listener {
         @Override
-        public void handleActiveStatus(boolean newSession) {
+        public MetadataReport createReport() { return replica.createReport(directoryClusterId); }
+
+ @Override public int getMinimumGeneration() { return Math.max(store.getGeneration(), links.getActiveGeneration()); }
+
+ @Override public void handleActiveStatus(boolean newSession) { endRegistrationBefore(links.getActiveGeneration());
             if (newSession || registration == null) {
                 resumeSession();
             }

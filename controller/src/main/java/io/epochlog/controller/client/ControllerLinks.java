@@ -1,5 +1,7 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.metadata.Generations;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.runtime.network.CloseReason;
@@ -44,7 +46,15 @@ final class ControllerLinks {
         new TreeMap<>(controllers).forEach((controllerId, endpoint) -> links.add(new Link(controllerId, endpoint)));
     }
 
-    /** Returns -1 if no controller claims to be active. */
+    /** Returns why the leader of the controllers does not act, or null if none has given a reason. */
+ @Nullable String findInactiveReason() { return links.stream().map(link -> link.status.inactiveReason()).filter(Objects::nonNull).findFirst().orElse(null); }
+
+ int getActiveGeneration() { return Generations.extractFromIndex(activeStatus.activationIndex()); }
+
+ /** The other controllers get the report with their next periodic ping. */
+ void sendChangedReport() { if (activeLink != null && !listener.createReport().equals(activeLink.sentReport)) { activeLink.sendPing(); } }
+
+ /** Returns -1 if no controller claims to be active. */
     int getActiveId() {
         return activeLink == null ? -1 : activeLink.controllerId;
     }
@@ -77,7 +87,7 @@ final class ControllerLinks {
             if (pingDue && (!link.equals(activeLink) || link.silentTicks > 1)) {
                 link.sendPing();
             }
-        }
+        } sendChangedReport();
     }
 
     private void selectActiveLink() {
@@ -98,6 +108,11 @@ final class ControllerLinks {
         void handleActiveStatus(boolean newSession);
 
         void handleMessage(ControllerMessage message);
+
+ MetadataReport createReport();
+
+ /** R16: messages from controllers of a lower generation are dropped. */
+ int getMinimumGeneration();
     }
 
     private final class Link implements PeerListener {
@@ -105,7 +120,7 @@ final class ControllerLinks {
         private final Endpoint endpoint;
         private @Nullable PeerConnection connection;
         private ControllerMessage.Status status = ControllerMessage.Status.STANDBY;
-        private long silentTicks;
+        private MetadataReport sentReport = MetadataReport.EMPTY; private long silentTicks;
 
         Link(int controllerId, Endpoint endpoint) {
             this.controllerId = controllerId;
@@ -117,7 +132,7 @@ final class ControllerLinks {
                 connection = network.connect(controllerId, endpoint, PeerService.CONTROL, this);
                 silentTicks = 0;
             }
-            sendMessage(new BrokerMessage.Ping());
+            sentReport = listener.createReport(); sendMessage(new BrokerMessage.Ping(sentReport));
         }
 
         void sendMessage(BrokerMessage message) {
@@ -132,8 +147,7 @@ final class ControllerLinks {
             if (message instanceof ControllerMessage.Status newStatus) {
                 status = newStatus;
                 selectActiveLink();
-            } else {
-                listener.handleMessage(message);
+            } else if (Generations.extractFromIndex(status.activationIndex()) >= listener.getMinimumGeneration()) { listener.handleMessage(message);
             }
         }
 

@@ -1,5 +1,7 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.controller.protocol.MetadataReport;
+import java.util.UUID;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.metadata.MetadataImage;
@@ -12,15 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's copy of the metadata, built from snapshots and from deltas that may arrive twice. Confined to the state
- * thread. The received image only moves forward; the published one is the same, once it is recent enough (R13).
+ * thread. The received image begins as the persisted one, and only its descendants replace it (R16). The published one
+ * is the same, once it is recent enough (R13).
  */
 final class MetadataReplica {
     private final Consumer<MetadataUpdate> listener;
-    private MetadataImage receivedImage = MetadataImage.EMPTY;
+    private final MetadataStore store; private MetadataImage receivedImage;
     private MetadataImage publishedImage = MetadataImage.EMPTY;
     private long minimumIndex;
 
-    MetadataReplica(Consumer<MetadataUpdate> listener) {
+    MetadataReplica(MetadataStore store, Consumer<MetadataUpdate> listener) { this.store = store; receivedImage = store.getImage();
         this.listener = listener;
     }
 
@@ -32,7 +35,12 @@ final class MetadataReplica {
         return receivedImage.getIndex();
     }
 
-    void raiseMinimumIndex(long index) {
+    /** {@code directoryClusterId} is that of the broker's logs, which at feature version 1 is the only one on disk. */
+ MetadataReport createReport(@Nullable UUID directoryClusterId) {
+ return new MetadataReport(receivedImage.getClusterId() != null ? receivedImage.getClusterId() : directoryClusterId, store.getGeneration(),
+ receivedImage.getHistory().getActivationId(), receivedImage.getIndex(), Math.max(minimumIndex, receivedImage.getIndex()), store.getPersistedBarrier()); }
+
+ void raiseMinimumIndex(long index) {
         minimumIndex = Math.max(minimumIndex, index);
     }
 
@@ -41,7 +49,7 @@ final class MetadataReplica {
         MetadataImage image = receivedImage;
         List<MetadataRecord> records = new ArrayList<>();
         for (ControllerMessage.Delta delta : deltas) {
-            if (delta.previousIndex() == image.getIndex() && delta.index() > image.getIndex()) {
+            if (delta.previousIndex() == image.getIndex() && delta.previousActivationId() == image.getHistory().getActivationId() && delta.index() > image.getIndex()) {
                 List<MetadataRecord> deltaRecords =
                         RecordList.decodePayload(delta.records()).records();
                 image = image.applyRecords(delta.index(), deltaRecords);
@@ -57,13 +65,13 @@ final class MetadataReplica {
     }
 
     private void advanceImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
-        if (image.getIndex() <= receivedImage.getIndex()) {
+        if (image.getIndex() <= receivedImage.getIndex() || image.getGeneration() < store.getGeneration() || !image.descendsFrom(receivedImage)) {
             return;
         }
         receivedImage = image;
         if (isRecentEnough(image)) {
             MetadataImage previousImage = publishedImage;
-            publishedImage = image;
+            publishedImage = image; store.putImage(image, changes);
             listener.accept(new MetadataUpdate(previousImage, image, changes != null ? changes : image.toRecords()));
         }
     }

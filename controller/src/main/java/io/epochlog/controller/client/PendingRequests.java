@@ -1,5 +1,6 @@
 package io.epochlog.controller.client;
 
+import java.util.function.Supplier;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.control.ControllerError;
@@ -15,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A broker's requests whose callbacks have not run. Confined to the state thread. */
 final class PendingRequests {
-    private final EventLoop loop;
+    private final EventLoop loop; private final Supplier<String> timeoutCause;
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
     private long nextRequestId;
 
-    PendingRequests(EventLoop loop) {
+    /** {@code timeoutCause} supplies a suffix for the message of a timeout. */
+ PendingRequests(EventLoop loop, Supplier<String> timeoutCause) { this.timeoutCause = timeoutCause;
         this.loop = loop;
     }
 
@@ -31,7 +33,7 @@ final class PendingRequests {
                         requestId,
                         new ControllerReply.Failure(
                                 ControllerError.TIMED_OUT,
-                                "no active controller answered within timeoutMs=" + timeoutMs)));
+                                "no active controller answered within timeoutMs=" + timeoutMs + timeoutCause.get())));
         Entry entry = new Entry(new BrokerMessage.Request(requestId, request), timer, callback);
         entries.put(requestId, entry);
         return entry.message;

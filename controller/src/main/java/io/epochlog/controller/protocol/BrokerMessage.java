@@ -1,5 +1,7 @@
 package io.epochlog.controller.protocol;
 
+import io.epochlog.runtime.codec.Since;
+import org.jspecify.annotations.Nullable;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.WalPosition;
@@ -22,9 +24,8 @@ public sealed interface BrokerMessage {
         return new WireReader(bytes).readInt() == PROPOSE_TAG;
     }
 
-    /** Answered with {@code Status}. */
-    @WireTag(1)
-    record Ping() implements BrokerMessage {}
+    /** Answered with {@code Status}. It opens each connection, and is repeated whenever {@code report} changes. */
+ @WireTag(1) record Ping(@Since(2) @Nullable MetadataReport report) implements BrokerMessage {}
 
     /**
      * R2. Repeated until answered with {@code Registered} or {@code Refused}.

@@ -1,5 +1,6 @@
 package io.epochlog.controller.protocol;
 
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.control.ControllerReply;
@@ -19,15 +20,19 @@ public sealed interface ControllerMessage {
      *
      * @param activationIndex the log index of this activation's first entry, or 0 on a standby controller
      * @param incarnation the broker's latest registered incarnation, or 0
+     * @param inactiveReason why the leader of the log does not act (R16), for the operator
      */
     @WireTag(1)
-    record Status(long activationIndex, long incarnation) implements ControllerMessage {
-        public static final Status STANDBY = new Status(0, 0);
+    record Status(long activationIndex, long incarnation, @Since(2) @Nullable String inactiveReason) implements ControllerMessage {
+        public static final Status STANDBY = new Status(0, 0, null);
     }
 
-    /** The registration is committed, and every image from {@code imageIndex} on reflects it. */
-    @WireTag(2)
-    record Registered(int sequence, UUID clusterId, long incarnation, long imageIndex) implements ControllerMessage {}
+    /**
+ * The registration is committed, and every image from {@code imageIndex} on reflects it.
+ *
+ * @param diskLossIncarnation the broker's latest incarnation whose disk was empty, damaged or old; 0 if none
+ */
+ @WireTag(2) record Registered(int sequence, UUID clusterId, long incarnation, long imageIndex, @Since(2) long diskLossIncarnation) implements ControllerMessage {}
 
     /** The process must stop, unless it has since replaced {@code incarnation}, which is 0 for a refused registration. */
     @WireTag(3)
@@ -61,6 +66,10 @@ public sealed interface ControllerMessage {
     @WireTag(8)
     record Probe() implements ControllerMessage {}
 
-    /** The encoded {@link RecordList} that leads from the image at {@code previousIndex} to that at {@code index}. */
-    record Delta(long previousIndex, long index, ByteBuffer records) {}
+    /**
+ * The encoded {@link RecordList} that leads from the image at {@code previousIndex} to that at {@code index}.
+ *
+ * @param previousActivationId distinguishes that image from others at its index (R16)
+ */
+ record Delta(long previousIndex, long index, ByteBuffer records, @Since(2) long previousActivationId) {}
 }

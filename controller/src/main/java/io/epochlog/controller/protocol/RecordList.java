@@ -1,5 +1,7 @@
 package io.epochlog.controller.protocol;
 
+import java.util.stream.Gatherers;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
@@ -23,7 +25,8 @@ public record RecordList(List<MetadataRecord> records) {
     /** Below this size, compression costs more time than it saves. */
     private static final int MIN_COMPRESSED_BYTES = 8 << 10;
 
-    private static final int MAX_INFLATED_BYTES = 64 << 20;
+    private static final int RECORDS_PER_PAYLOAD = 4_096;
+private static final int MAX_INFLATED_BYTES = 64 << 20;
     private static final Codec<Payload> PAYLOAD_CODEC = Codec.deriveFrom(Payload.class);
 
     /** An encoded list, compressed if it is large: its records repeat a topic ID and a few brokers. */
@@ -40,7 +43,12 @@ public record RecordList(List<MetadataRecord> records) {
         return writer.toBuffer();
     }
 
-    private static Payload compressRecords(ByteBuffer encoded) {
+    /** Returns the payloads that rebuild {@code image}, each of a bounded size. */
+ public static List<ByteBuffer> encodeImage(MetadataImage image) {
+ return image.toRecords().stream().gather(Gatherers.windowFixed(RECORDS_PER_PAYLOAD))
+ .map(records -> new RecordList(records).encodePayload(image.getFeatureVersion())).toList(); }
+
+ private static Payload compressRecords(ByteBuffer encoded) {
         if (encoded.remaining() < MIN_COMPRESSED_BYTES) {
             return new Payload(false, encoded);
         }

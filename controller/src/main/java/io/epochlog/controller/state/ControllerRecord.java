@@ -1,5 +1,6 @@
 package io.epochlog.controller.state;
 
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
@@ -33,4 +34,8 @@ public sealed interface ControllerRecord {
     /** Replaces an {@link EpochLineage}. Used by snapshots. */
     @WireTag(7)
     record PutLineage(PartitionId partitionId, ByteBuffer entries) implements ControllerRecord {}
+
+
+ /** R16: a broker refused this log, so no controller acts on it again. */
+ @WireTag(100) @Since(2) record Halt(String reason) implements ControllerRecord {}
 }

@@ -1,5 +1,10 @@
 package io.epochlog.controller.state;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.util.Collection;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
@@ -30,11 +35,7 @@ public final class EpochLineage {
 
     /** Returns this lineage plus {@code entry}, whose epoch is above all others. */
     EpochLineage addEntry(LineageEntry entry) {
-        ByteBuffer head = new WireWriter(32)
-                .writeLong(entry.epoch())
-                .writeLong(entry.startOffset())
-                .writeLong((long) entry.epoch() - entry.parentEpoch())
-                .toBuffer();
+        ByteBuffer head = encodeEntries(List.of(entry));
         return new EpochLineage(ByteBuffer.allocate(head.remaining() + bytes.length)
                 .put(head)
                 .put(bytes)
@@ -47,16 +48,34 @@ public final class EpochLineage {
         WireReader reader = new WireReader(ByteBuffer.wrap(bytes));
         int expectedEpoch = epoch;
         while (reader.hasRemaining() && ancestry.size() < maxCount) {
-            int entryEpoch = reader.readInt();
-            long startOffset = reader.readLong();
-            int parentEpoch = (int) (entryEpoch - reader.readLong());
-            if (entryEpoch == expectedEpoch) {
-                ancestry.add(new LineageEntry(entryEpoch, startOffset, parentEpoch));
-                expectedEpoch = parentEpoch;
-            } else if (entryEpoch < expectedEpoch) {
+            LineageEntry entry = readEntry(reader);
+ if (entry.epoch() == expectedEpoch) { ancestry.add(entry); expectedEpoch = entry.parentEpoch(); } else if (entry.epoch() < expectedEpoch) {
                 break;
             }
         }
         return ancestry;
     }
+
+
+ /** Returns the encoded union of this lineage and {@code entries}, or null if they add no epoch. */
+ public @Nullable ByteBuffer encodeUnion(List<LineageEntry> entries) {
+ SortedMap<Integer, LineageEntry> entriesByEpoch = new TreeMap<>(Comparator.reverseOrder());
+ for (WireReader reader = new WireReader(ByteBuffer.wrap(bytes)); reader.hasRemaining(); ) {
+ LineageEntry entry = readEntry(reader); entriesByEpoch.put(entry.epoch(), entry); }
+ int knownCount = entriesByEpoch.size();
+ entries.forEach(entry -> entriesByEpoch.putIfAbsent(entry.epoch(), entry));
+ return entriesByEpoch.size() == knownCount ? null : encodeEntries(entriesByEpoch.values());
+ }
+
+ private static ByteBuffer encodeEntries(Collection<LineageEntry> entries) {
+ WireWriter writer = new WireWriter(32);
+ for (LineageEntry entry : entries) { writer.writeLong(entry.epoch()).writeLong(entry.startOffset()).writeLong((long) entry.epoch() - entry.parentEpoch()); }
+ return writer.toBuffer();
+ }
+
+ private static LineageEntry readEntry(WireReader reader) {
+ int epoch = reader.readInt();
+ long startOffset = reader.readLong();
+ return new LineageEntry(epoch, startOffset, (int) (epoch - reader.readLong()));
+ }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.metadata.control;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataUpdate;
@@ -33,4 +34,14 @@ public interface ControllerChannel {
      * current. It serves liveness (R10), never safety.
      */
     long getLastConfirmationMs();
+
+
+ /**
+ * R16: runs {@code task} once no recovery can undo the operators' changes in the current image, inside this call if that
+ * is so already. Whatever deletes data because of the metadata waits for this. A recovery drops waiting tasks.
+ */
+ default void awaitStableMetadata(Runnable task) { task.run(); }
+
+ /** R16: returns whether the local log lost data and has not rejoined the ISR since. */
+ default boolean isLogLost(PartitionId partitionId) { return false; }
 }

@@ -9,5 +9,7 @@ public enum PeerService {
     /** Broker to a source of metadata deltas. */
     METADATA,
     /** Follower to leader. */
-    REPLICATION
+    REPLICATION,
+ /** The command {@code cluster recover}, in the name of a controller, to any node. */
+ RECOVERY
 }
