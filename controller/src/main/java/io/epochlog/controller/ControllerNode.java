@@ -90,7 +90,10 @@ public final class ControllerNode {
         return active;
     }
 
-    /** Returns whether this controller has caught up since it started (R13). */
+    /** Returns why this controller leads the log but does not act (R16), or null. */
+ public @Nullable String findInactiveReason() { return activeController == null || active ? null : guard.findInactiveReason(); }
+
+ /** Returns whether this controller has caught up since it started (R13). */
     public boolean isCaughtUp() {
         return log.isCaughtUp();
     }

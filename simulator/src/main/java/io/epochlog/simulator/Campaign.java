@@ -30,7 +30,7 @@ public final class Campaign {
             "controller_reassignments_total",
             "reassignment_sent_bytes_total",
             "controller_broker_stops_total",
-            "raft_snapshot_installs_total",
+            "raft_snapshot_installs_total", "metadata_recoveries_total",
             "storage_damage_detections_total",
             "storage_quarantines_total",
             "storage_adopted_bytes_total",

@@ -26,7 +26,7 @@ public record NodeSettings(
     static final long DISK_CAPACITY_BYTES = 64 << 20;
 
     static final List<String> DISK_THREAD_PREFIXES =
-            List.of("wal", "segment-writer", "segment-reader", "storage", "raft", "groups");
+            List.of("wal", "segment-writer", "segment-reader", "storage", "raft", "groups", "metadata");
 
     /** For scenarios: leadership stays where it is, so that only the scenario moves it. */
     public static final NodeSettings FIXED_LEADERS = new NodeSettings(

@@ -39,6 +39,7 @@ public final class SeedRun {
     private final ReplicaChecker checker;
     private final List<FaultKind> kinds;
     private final List<ClientActor> actors = new ArrayList<>();
+private final Set<Long> producerIds = new HashSet<>();
 
     private SeedRun(long seed) {
         simulation = new Simulation(seed);
@@ -65,13 +66,15 @@ public final class SeedRun {
                 .forEach(nodeId ->
                         simulation.getNode(nodeId).getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
         cluster.startAllNodes();
+ RestoreOperator restoreOperator = new RestoreOperator(cluster, producerIds);
+ restoreOperator.backUpNewCluster();
         Topic topic = cluster.createTopic("events", random.nextInt(1, 4), drawTopicSettings());
 
         cluster.getTimeline().recordEvent(null, "faults=" + kinds + " topic=" + topic.config());
         startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
         simulation.runForMs(300);
 
-        FaultInjector faults = new FaultInjector(cluster, topic, kinds, checker);
+        FaultInjector faults = new FaultInjector(cluster, topic, kinds, checker, restoreOperator);
         actors.forEach(actor -> actor.setFaultsActive(true));
         simulation.runForMs(faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
         cluster.getTimeline().recordEvent(null, "faults end");
@@ -133,11 +136,13 @@ public final class SeedRun {
                 }
             }
         }
-        return kinds;
+        // An old broker disk together with the loss of all controllers is outside the fault model.
+ if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) { kinds.remove(FaultKind.CONTROLLER_RESTORE); }
+ return kinds;
     }
 
     private void startActors(Topic topic, boolean withGroups) {
-        Set<Long> producerIds = new HashSet<>();
+        
         for (int index = 0; index < topic.partitions().size(); index++) {
             PartitionId partitionId = new PartitionId(topic.id(), index);
             CommittedLog committed = checker.getCommittedLog(partitionId);

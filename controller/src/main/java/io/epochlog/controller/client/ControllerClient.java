@@ -1,5 +1,6 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.runtime.Metrics;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.PartitionId;
@@ -50,7 +51,7 @@ public final class ControllerClient implements ControllerChannel {
     private final BrokerDiskStatus diskStatus;
     private final UUID processId;
     private final ControllerLinks links;
-    private final MetadataStore store; private final MetadataReplica replica; private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
+    private final MetadataStore store; private final Metrics.Counter recoveryCounter; private final MetadataReplica replica; private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
     private final PendingRequests requests;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
@@ -80,7 +81,7 @@ public ControllerClient(
         this.controllers = new TreeMap<>(controllers);
         this.profile = profile;
         this.settings = settings;
-        this.diskStatus = diskStatus;
+        this.diskStatus = diskStatus; recoveryCounter = runtime.metrics().createCounter("metadata_recoveries_total", "Incarnations of this broker that a recovery of the metadata ended.");
         processId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
         requests = new PendingRequests(runtime.loop(), this::describeDelay);
         links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener()); store = new MetadataStore(runtime, links::sendChangedReport); replica = new MetadataReplica(store, this::publishUpdate);
@@ -241,7 +242,7 @@ public ControllerClient(
  /** R16: a recovered image holds no running incarnation, so the broker registers again instead of stopping as superseded. */
  private void endRegistrationBefore(int generation) {
  if (registration == null || Generations.extractFromIncarnation(registration.incarnation()) >= generation) { return; }
- LOG.warn("The metadata was recovered as generation={}; registering again", generation);
+ recoveryCounter.increment(); LOG.warn("The metadata was recovered as generation={}; registering again", generation);
  registration = null;
  identity = null;
  if (attempt == null) { recoveryListener.run(); } else { sequence++; }

@@ -42,13 +42,13 @@ public final class ClusterRecovery {
  private final Options options;
  private final OfflineLog log;
  private final MetadataImage localImage;
- private final CompletableFuture<Result> result = new CompletableFuture<>();
+ private final CompletableFuture<Result> result;
  private final Set<Map.Entry<Integer, Endpoint>> queriedNodes = new HashSet<>();
  /** The brokers that answered with an image. */
  private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
  private final Map<Integer, StoredImage> storedImages = new TreeMap<>();
 
- private ClusterRecovery(NodeRuntime runtime, Options options) throws IOException {
+ private ClusterRecovery(NodeRuntime runtime, Options options, CompletableFuture<Result> result) throws IOException { this.result = result;
  this.runtime = runtime;
  this.options = options;
  log = new OfflineLog(runtime.disk(), runtime.nodeId(), options.controllers());
@@ -60,16 +60,26 @@ public final class ClusterRecovery {
  localImage = state.getImage();
  }
 
- /** The result fails with {@link OperatorException} if the recovery is not possible now. */
- public static CompletableFuture<Result> recoverMetadata(NodeRuntime runtime, Options options) throws IOException {
- ClusterRecovery recovery = new ClusterRecovery(runtime, options);
+ /** Any thread may call this. The result fails with {@link OperatorException} if the recovery is not possible now. */
+ public static CompletableFuture<Result> recoverMetadata(NodeRuntime runtime, Options options) {
+ CompletableFuture<Result> result = new CompletableFuture<>();
+ runtime.loop().execute(() -> {
+ try {
+ ClusterRecovery recovery = new ClusterRecovery(runtime, options, result);
+ recovery.discoverBrokers(recovery.listKnownNodes());
+ } catch (IOException e) { result.completeExceptionally(describeDiskFailure(e));
+ } catch (OperatorException e) { result.completeExceptionally(e); }
+ });
+ return result; }
+
+ private static OperatorException describeDiskFailure(IOException cause) { return new OperatorException("cannot access the controller's data directory: " + cause.getMessage(), cause); }
+
+ private Map<Integer, Endpoint> listKnownNodes() {
  Map<Integer, Endpoint> nodes = new TreeMap<>(options.controllers());
  nodes.remove(runtime.nodeId());
- recovery.localImage.getBrokers().forEach(broker -> nodes.put(broker.identity().brokerId(), broker.profile().peerEndpoint()));
+ localImage.getBrokers().forEach(broker -> nodes.put(broker.identity().brokerId(), broker.profile().peerEndpoint()));
  nodes.putAll(options.brokers());
- recovery.discoverBrokers(nodes);
- return recovery.result;
- }
+ return nodes; }
 
  /** Repeats until the newest image names no further broker. */
  private void discoverBrokers(Map<Integer, Endpoint> nodes) {
@@ -110,7 +120,7 @@ public final class ClusterRecovery {
  private void installImage(int generation, int sourceNodeId, MetadataImage image) {
  try {
  log.installSnapshot(Generations.getFirstEpoch(generation), Generations.getFirstIndex(generation), RecoverySnapshot.encodeSnapshot(image, generation, options.lostBrokerIds()));
- } catch (IOException e) { throw new OperatorException("cannot write the controller's data directory: " + e.getMessage(), e); }
+ } catch (IOException e) { throw describeDiskFailure(e); }
  List<Integer> absentIds = image.getBrokers().stream().map(broker -> broker.identity().brokerId()).filter(brokerId -> !storedImages.containsKey(brokerId)).toList();
  result.complete(new Result(generation, sourceNodeId, image, absentIds));
  }

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -19,9 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scenarios of R8, R10 and R12 on a whole cluster. */
 final class ClusterRulesTest {
     /** The trial in which Kafka 4.4 lost acknowledged records. */
-    @ParameterizedTest(name = "diskIsRolledBack={0}")
-    @ValueSource(booleans = {false, true})
-    void r08OlderDiskReturnsFirstAfterAllNodesAreKilled(boolean diskIsRolledBack) {
+    @ParameterizedTest(name = "diskIsRolledBack={0}, controllersAreKilled={1}")
+ @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+ void r08OlderDiskReturnsFirstAfterAllBrokersAreKilled(boolean diskIsRolledBack, boolean controllersAreKilled) {
         ClusterScenario scenario = new ClusterScenario();
         scenario.commitRecords(A, 50);
         SimulatedDisk.Snapshot diskAtOffset50 = scenario.getNode(C).getDisk().captureSnapshot();
@@ -29,18 +30,15 @@ final class ClusterRulesTest {
             scenario.getNode(C).kill();
         }
         scenario.commitRecords(A, 50);
-        scenario.cluster
-                .listNodeIds()
-                .forEach(nodeId -> scenario.getNode(nodeId).kill());
-        if (diskIsRolledBack) {
+        (controllersAreKilled ? scenario.cluster.listNodeIds() : scenario.cluster.getBrokerIds()).forEach(nodeId -> scenario.getNode(nodeId).kill()); if (diskIsRolledBack) {
             scenario.getNode(C).getDisk().restoreSnapshot(diskAtOffset50);
         }
 
         SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
-        scenario.startBrokers(C);
-        scenario.runForMs(30_000);
-        scenario.awaitLog("1:[0,50)", C);
-        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        scenario.cluster.startNode(C); scenario.runForMs(30_000);
+ // R16: restarted controllers register no broker until a majority has confirmed their log.
+ assertThat(scenario.getBroker(C).node().isServing()).isEqualTo(!controllersAreKilled);
+        scenario.awaitLog("1:[0,50)", C); assertThat(scenario.getLeaderId()).isEqualTo(controllersAreKilled ? A : -1);
         assertThat(scenario.sendRecords(C, 1).receiveProduceResult()).isEqualTo("NOT_LEADER_OR_FOLLOWER");
 
         scenario.startBrokers(A, B);
