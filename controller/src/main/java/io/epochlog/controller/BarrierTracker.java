@@ -73,7 +73,7 @@ final class BarrierTracker {
  case ControllerRequest.AlterTopicSettings alter -> !alter.validateOnly();
  case ControllerRequest.DeleteTopic _, ControllerRequest.DeleteRecords _, ControllerRequest.AlterAcls _, ControllerRequest.AlterUser _,
  ControllerRequest.AllocateProducerIds _, ControllerRequest.DeclareLost _, ControllerRequest.ForceElection _, ControllerRequest.Reassign _,
- ControllerRequest.CancelReassignment _, ControllerRequest.Decommission _, ControllerRequest.SetReassignmentThrottle _, ControllerRequest.FinalizeUpgrade _ -> true;
+ ControllerRequest.CancelReassignment _, ControllerRequest.Decommission _, ControllerRequest.CancelDecommission _, ControllerRequest.SetReassignmentThrottle _, ControllerRequest.FinalizeUpgrade _ -> true;
  default -> false;
  }; }
 

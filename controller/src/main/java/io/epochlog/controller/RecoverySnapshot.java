@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.controller.state.LogEntry;
 import java.util.Set;
@@ -59,7 +60,7 @@ public final class RecoverySnapshot {
  List<Integer> replicas = partition.getCombinedReplicas();
  PartitionState expanded = PartitionTransitions.changeAssignment(partition, replicas, partition.targetReplicas());
  changeImage(new MetadataRecord.PutPartition(partitionId, PartitionTransitions.beginEpoch(expanded, Generations.getFirstEpoch(generation), null,
- partition.isr().stream().map(this::convertMember).toList(), ElectionKind.FENCE)));
+ partition.isr().stream().map(this::convertMember).toList(), ElectionKind.FENCE, FeatureVersion.V2)));
  if (!partition.targetReplicas().isEmpty()) {
  // A reassignment appends its replicas to the assignment, so the original ones are a prefix.
  int originalCount = replicas.size();

@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import java.util.function.LongConsumer;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
@@ -34,7 +35,7 @@ final class AsyncStore implements RaftStore {
     private final Metrics.Histogram syncDuration;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private List<DiskAction> nextBatch = new ArrayList<>();
-    private long queuedWriteCount;
+    private LongConsumer compactionListener = _ -> {}; private long queuedWriteCount;
     private long durableWriteCount;
     private int pendingInstallCount;
     private boolean batchInProgress;
@@ -64,7 +65,10 @@ final class AsyncStore implements RaftStore {
         }
     }
 
-    boolean hasPendingWrites() {
+    /** {@code listener} runs just before MicroRaft drops the entries through an index from memory. */
+ void setCompactionListener(LongConsumer listener) { compactionListener = listener; }
+
+boolean hasPendingWrites() {
         return durableWriteCount < queuedWriteCount;
     }
 
@@ -131,7 +135,7 @@ final class AsyncStore implements RaftStore {
     public void deleteSnapshotChunks(long index, int chunkCount) {}
 
     @Override
-    public void truncateLogEntriesUntil(long index) {}
+    public void truncateLogEntriesUntil(long index) { compactionListener.accept(index);}
 
     // Every batch ends with a sync.
     @Override

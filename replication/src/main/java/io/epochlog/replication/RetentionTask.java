@@ -39,16 +39,15 @@ final class RetentionTask {
         List<Expiry> expiries = listDueExpiries();
         if (!expiries.isEmpty()) {
             confirming = true;
-            refresher.refreshMetadata(confirmed -> {
-                confirming = false;
-                if (confirmed) {
-                    expiries.forEach(RetentionTask::applyExpiry);
-                }
-            });
+            // R16: the settings may be a change that a recovery could still undo.
+ context.controller().awaitStableMetadata(() -> confirmExpiries(expiries));
         }
     }
 
-    private List<Expiry> listDueExpiries() {
+    private void confirmExpiries(List<Expiry> expiries) {
+ refresher.refreshMetadata(confirmed -> { confirming = false; if (confirmed) { expiries.forEach(RetentionTask::applyExpiry); } }); }
+
+ private List<Expiry> listDueExpiries() {
         OptionalLong nowMs = context.medianClock().findExpiryTimeMs();
         List<Expiry> expiries = new ArrayList<>();
         for (Leader leader : leaders) {

@@ -49,7 +49,7 @@ enum Mutation {
     R8_LONGEST_LOG_WINS(Patch.redirectCall("controller.RecoveryElections#selectHighest -> max", "selectLongest")),
     R8_LOST_DISK_STAYS_CREDIBLE(Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false)),
     R11_EXPIRY_WITHOUT_CONFIRMATION(
-            Patch.redirectCall("replication.RetentionTask#runRound -> refreshMetadata", "confirmWithoutRequest")),
+            Patch.redirectCall("replication.RetentionTask#confirmExpiries -> refreshMetadata", "confirmWithoutRequest")),
     R11_AGE_BY_OWN_CLOCK(
             Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
