@@ -1,9 +1,9 @@
 package io.epochlog.broker;
 
-import io.epochlog.metadata.Generations;
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.Generations;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.storage.LogStore;
 import io.epochlog.storage.StorageListener;
@@ -28,13 +28,16 @@ final class IncarnationCycle implements StorageListener {
     IncarnationCycle(LogStore store, ControllerClient controller, ReplicaManager replicas) {
         this.store = store;
         this.controller = controller;
-        this.replicas = replicas; controller.setRecoveryListener(this::registerAgain);
+        this.replicas = replicas;
+        controller.setRecoveryListener(this::registerAgain);
     }
 
     @Override
-    public void handleDamage() { registerAgain(); }
+    public void handleDamage() {
+        registerAgain();
+    }
 
- private void registerAgain() {
+    private void registerAgain() {
         registrationDue = true;
         if (!registering) {
             register();
@@ -53,8 +56,11 @@ final class IncarnationCycle implements StorageListener {
     private void recordRegistration(DiskReport report) {
         BrokerIncarnation identity = Objects.requireNonNull(controller.getIdentity());
         UUID clusterId = Objects.requireNonNull(controller.getImage().getClusterId());
-        if (Generations.extractFromIncarnation(report.walPosition().incarnation()) < controller.getImage().getGeneration()) { LineageReporter.reportLineages(store, controller); }
- store.beginIncarnation(clusterId, identity.incarnation(), report, () -> {
+        if (Generations.extractFromIncarnation(report.walPosition().incarnation())
+                < controller.getImage().getGeneration()) {
+            LineageReporter.reportLineages(store, controller);
+        }
+        store.beginIncarnation(clusterId, identity.incarnation(), report, () -> {
             if (registrationDue) {
                 register();
             } else {

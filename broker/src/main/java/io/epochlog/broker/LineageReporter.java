@@ -1,37 +1,45 @@
 package io.epochlog.broker;
 
-import io.epochlog.storage.LogStore;
 import io.epochlog.metadata.LineageEntry;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import io.epochlog.metadata.control.ControllerChannel;
-import java.util.ArrayList;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.EpochEntry;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.LogStore;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** R16: sends the epoch histories of a broker's logs to recovered controllers, which have lost the lineages. */
 final class LineageReporter {
- private static final int MAX_ENTRIES_PER_REQUEST = 5_000;
- private static final long TIMEOUT_MS = 600_000;
+    private static final int MAX_ENTRIES_PER_REQUEST = 5_000;
+    private static final long TIMEOUT_MS = 600_000;
 
- private LineageReporter() {}
+    private LineageReporter() {}
 
- /** Call before any log is truncated. A lost request costs only precision: consumers are told an earlier divergence. */
- static void reportLineages(LogStore store, ControllerChannel controller) {
- Map<PartitionId, List<LineageEntry>> lineages = new TreeMap<>();
- int entryCount = 0;
- for (Iterator<PartitionId> partitionIds = store.listPartitions().iterator(); partitionIds.hasNext(); ) {
- PartitionId partitionId = partitionIds.next();
- List<LineageEntry> entries = new ArrayList<>();
- for (EpochEntry entry : store.getOrCreateLog(partitionId).getEpochHistory().getEntries()) {
- entries.add(new LineageEntry(entry.epoch(), entry.startOffset(), entries.isEmpty() ? -1 : entries.getLast().epoch())); }
- lineages.put(partitionId, entries);
- entryCount += entries.size();
- if (entryCount >= MAX_ENTRIES_PER_REQUEST || !partitionIds.hasNext()) {
- controller.sendRequest(new ControllerRequest.RestoreLineages(lineages), TIMEOUT_MS, _ -> {});
- lineages = new TreeMap<>();
- entryCount = 0;
- } } }
+    /** Call before any log is truncated. A lost request costs only precision: consumers are told an earlier divergence. */
+    static void reportLineages(LogStore store, ControllerChannel controller) {
+        Map<PartitionId, List<LineageEntry>> lineages = new TreeMap<>();
+        int entryCount = 0;
+        for (Iterator<PartitionId> partitionIds = store.listPartitions().iterator(); partitionIds.hasNext(); ) {
+            PartitionId partitionId = partitionIds.next();
+            List<LineageEntry> entries = new ArrayList<>();
+            for (EpochEntry entry :
+                    store.getOrCreateLog(partitionId).getEpochHistory().getEntries()) {
+                entries.add(new LineageEntry(
+                        entry.epoch(),
+                        entry.startOffset(),
+                        entries.isEmpty() ? -1 : entries.getLast().epoch()));
+            }
+            lineages.put(partitionId, entries);
+            entryCount += entries.size();
+            if (entryCount >= MAX_ENTRIES_PER_REQUEST || !partitionIds.hasNext()) {
+                controller.sendRequest(new ControllerRequest.RestoreLineages(lineages), TIMEOUT_MS, _ -> {});
+                lineages = new TreeMap<>();
+                entryCount = 0;
+            }
+        }
+    }
 }

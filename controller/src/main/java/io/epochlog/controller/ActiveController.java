@@ -1,23 +1,23 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.MetadataImage;
-import io.epochlog.runtime.FeatureVersion;
-import java.util.function.Consumer;
-import java.nio.ByteBuffer;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.raft.MetadataLog;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -45,7 +45,10 @@ final class ActiveController {
     private final TopicOperations topics;
     private final LeaderBalancer balancer;
     private final FeatureUpgrade upgrade;
-    private final BarrierTracker barriers; private final long activationId; private final Runnable barrierTrigger; private final Runnable maintenanceTrigger;
+    private final BarrierTracker barriers;
+    private final long activationId;
+    private final Runnable barrierTrigger;
+    private final Runnable maintenanceTrigger;
     private final Runnable balanceTrigger;
     private final Runnable drainTrigger;
     private final Runnable reassignmentTrigger;
@@ -58,7 +61,8 @@ final class ActiveController {
             Map<Integer, Endpoint> voters,
             ControllerSettings settings,
             MetadataLog log,
-            Supplier<ControllerState> committedState, BrokerReports reports) {
+            Supplier<ControllerState> committedState,
+            BrokerReports reports) {
         this.runtime = runtime;
         this.voters = voters;
         this.log = log;
@@ -77,8 +81,9 @@ final class ActiveController {
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
- activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
- barrierTrigger = queue.createTrigger(barriers::runRound); maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
+        activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
+        barrierTrigger = queue.createTrigger(barriers::runRound);
+        maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
         balanceTrigger = queue.createTrigger(balancer::runRound);
         reassignmentTrigger = queue.createTrigger(reassignments::runRound);
         drainTrigger = queue.createTrigger(new BrokerDrainer(elections, detector::getObservedMs)::runRound);
@@ -92,7 +97,8 @@ final class ActiveController {
                         new UUID(runtime.random().nextLong(), runtime.random().nextLong())));
                 FeatureUpgrade.raiseVersion(batch, settings.initialFeatureVersion());
             }
-            recordActivation(batch); batch.addRecord(
+            recordActivation(batch);
+            batch.addRecord(
                     new ControllerRecord.SetNextProducerId(batch.getState().getNextProducerId()));
             batch.addCommitCallback(onCommitted);
         });
@@ -135,7 +141,8 @@ final class ActiveController {
     }
 
     void runTick() {
-        detector.runTick(); barrierTrigger.run();
+        detector.runTick();
+        barrierTrigger.run();
         drainTrigger.run();
         reassignmentTrigger.run();
         long nowMs = detector.getObservedMs();
@@ -156,18 +163,25 @@ final class ActiveController {
     }
 
     /** Follows a change of a broker's report. */
- void handleReport() { if (!committedState.get().getImage().getHistory().isStable()) { barrierTrigger.run(); } }
+    void handleReport() {
+        if (!committedState.get().getImage().getHistory().isStable()) {
+            barrierTrigger.run();
+        }
+    }
 
- /** Adds the request's records to {@code batch}, and calls {@code replySender} once they have taken effect. */
- void executeRequest(WriteBatch batch, ControllerRequest request, Consumer<ControllerReply> replySender) {
- ControllerReply reply = batch.runAtomically(() -> barriers.executeRequest(batch, request, () -> dispatchRequest(batch, request)));
- barriers.scheduleReply(batch, request, reply, () -> replySender.accept(reply));
- }
+    /** Adds the request's records to {@code batch}, and calls {@code replySender} once they have taken effect. */
+    void executeRequest(WriteBatch batch, ControllerRequest request, Consumer<ControllerReply> replySender) {
+        ControllerReply reply = batch.runAtomically(
+                () -> barriers.executeRequest(batch, request, () -> dispatchRequest(batch, request)));
+        barriers.scheduleReply(batch, request, reply, () -> replySender.accept(reply));
+    }
 
- private void recordActivation(WriteBatch batch) {
- MetadataImage image = batch.getImage();
- if (image.getFeatureVersion() >= FeatureVersion.V2 && image.getHistory().getActivationId() != activationId) {
- batch.changeImage(new MetadataRecord.BeginActivation(activationId, image.getIndex())); } }
+    private void recordActivation(WriteBatch batch) {
+        MetadataImage image = batch.getImage();
+        if (image.getFeatureVersion() >= FeatureVersion.V2 && image.getHistory().getActivationId() != activationId) {
+            batch.changeImage(new MetadataRecord.BeginActivation(activationId, image.getIndex()));
+        }
+    }
 
     private void updateLiveness(WriteBatch batch) {
         if (membership.updateLiveness(batch, settings.batchRecordLimit())) {
@@ -209,8 +223,12 @@ final class ActiveController {
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
-            case ControllerRequest.FinalizeUpgrade _ -> { upgrade.finalizeUpgrade(batch); recordActivation(batch); batch.addBarrier(); }
- case ControllerRequest.RestoreLineages restore -> restoreLineages(batch, restore);
+            case ControllerRequest.FinalizeUpgrade _ -> {
+                upgrade.finalizeUpgrade(batch);
+                recordActivation(batch);
+                batch.addBarrier();
+            }
+            case ControllerRequest.RestoreLineages restore -> restoreLineages(batch, restore);
         }
         return reply;
     }
@@ -228,19 +246,23 @@ final class ActiveController {
     }
 
     private static void restoreLineages(WriteBatch batch, ControllerRequest.RestoreLineages request) {
- request.entriesByPartition().forEach((partitionId, entries) -> {
- batch.countInputs(entries.size());
- ByteBuffer union = batch.getImage().findPartition(partitionId) == null ? null : batch.getState().getLineage(partitionId).encodeUnion(entries);
- if (union != null) { batch.addRecord(new ControllerRecord.PutLineage(partitionId, union)); }
- }); }
+        request.entriesByPartition().forEach((partitionId, entries) -> {
+            batch.countInputs(entries.size());
+            ByteBuffer union = batch.getImage().findPartition(partitionId) == null
+                    ? null
+                    : batch.getState().getLineage(partitionId).encodeUnion(entries);
+            if (union != null) {
+                batch.addRecord(new ControllerRecord.PutLineage(partitionId, union));
+            }
+        });
+    }
 
- private void decommissionBroker(WriteBatch batch, int brokerId) {
+    private void decommissionBroker(WriteBatch batch, int brokerId) {
         RequestException.requireBroker(batch.getImage(), brokerId);
         membership.setDecommissioning(batch, brokerId, true);
-        
+
         ReplicaPlacer placer = createPlacer(batch.getState());
-        for (PartitionId partitionId :
-                Reassignments.listPresentAndPendingReplicas(batch, brokerId)) {
+        for (PartitionId partitionId : Reassignments.listPresentAndPendingReplicas(batch, brokerId)) {
             reassignments.reassignPartition(
                     batch,
                     partitionId,

@@ -1,144 +1,209 @@
 package io.epochlog.controller;
 
-import org.slf4j.Logger;
-import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.control.ControllerReply;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
-import io.epochlog.metadata.control.ControllerError;
-import java.util.function.Supplier;
-import java.util.function.IntPredicate;
-import java.util.ArrayDeque;
-import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.metadata.MetadataRecord;
-import java.util.Deque;
-import io.epochlog.metadata.BrokerState;
 import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.metadata.BrokerQuorum;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataHistory;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.HashSet;
-import io.epochlog.metadata.BrokerQuorum;
-import io.epochlog.metadata.MetadataHistory;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * R16: holds an operator's change back until a majority of brokers has persisted it, and maintains the members of that
  * majority. Failovers never wait for it. Confined to the state thread, for one activation.
  */
 final class BarrierTracker {
- private static final Logger LOG = LoggerFactory.getLogger(BarrierTracker.class);
- private static final int MAX_PENDING_REPLIES = 100_000;
+    private static final Logger LOG = LoggerFactory.getLogger(BarrierTracker.class);
+    private static final int MAX_PENDING_REPLIES = 100_000;
 
- private final BrokerReports reports;
- private final Consumer<WriteBatch> stabilityListener;
- private final Deque<PendingReply> pendingReplies = new ArrayDeque<>();
+    private final BrokerReports reports;
+    private final Consumer<WriteBatch> stabilityListener;
+    private final Deque<PendingReply> pendingReplies = new ArrayDeque<>();
 
- /** {@code stabilityListener} adds what waited for a barrier to the batch that marks it stable. */
- BarrierTracker(BrokerReports reports, Consumer<WriteBatch> stabilityListener) { this.reports = reports; this.stabilityListener = stabilityListener; }
+    /** {@code stabilityListener} adds what waited for a barrier to the batch that marks it stable. */
+    BarrierTracker(BrokerReports reports, Consumer<WriteBatch> stabilityListener) {
+        this.reports = reports;
+        this.stabilityListener = stabilityListener;
+    }
 
- /** Runs the operation of {@code request}, behind a barrier if a recovery must not undo it. */
- ControllerReply executeRequest(WriteBatch batch, ControllerRequest request, Supplier<ControllerReply> operation) {
- if (!needsBarrier(request)) { return operation.get(); }
- batch.addBarrier();
- ControllerReply reply = operation.get();
- if (request instanceof ControllerRequest.DeclareLost declare) {
- removeMembers(batch, brokerId -> brokerId == declare.broker().brokerId());
- return reply;
- }
- if (request instanceof ControllerRequest.ForceElection) { prepareForcedElection(batch); }
- if (!hasLiveMajority(batch.getImage()) || pendingReplies.size() >= MAX_PENDING_REPLIES) { throw createRefusal(batch, "this change"); }
- return reply;
- }
+    /** Runs the operation of {@code request}, behind a barrier if a recovery must not undo it. */
+    ControllerReply executeRequest(WriteBatch batch, ControllerRequest request, Supplier<ControllerReply> operation) {
+        if (!needsBarrier(request)) {
+            return operation.get();
+        }
+        batch.addBarrier();
+        ControllerReply reply = operation.get();
+        if (request instanceof ControllerRequest.DeclareLost declare) {
+            removeMembers(batch, brokerId -> brokerId == declare.broker().brokerId());
+            return reply;
+        }
+        if (request instanceof ControllerRequest.ForceElection) {
+            prepareForcedElection(batch);
+        }
+        if (!hasLiveMajority(batch.getImage()) || pendingReplies.size() >= MAX_PENDING_REPLIES) {
+            throw createRefusal(batch, "this change");
+        }
+        return reply;
+    }
 
- /** Runs {@code sendReply} once the batch has committed and, for an operator's change, its barrier is stable. */
- void scheduleReply(WriteBatch batch, ControllerRequest request, ControllerReply reply, Runnable sendReply) {
- MetadataHistory history = batch.getImage().getHistory();
- // Without a live majority only DeclareLost succeeds, and the operator needs its reply to declare the next broker.
- boolean delayed = needsBarrier(request) && !(reply instanceof ControllerReply.Failure) && !history.isStable() && hasLiveMajority(batch.getImage());
- batch.addCommitCallback(delayed ? () -> pendingReplies.add(new PendingReply(history.lastBarrier(), sendReply)) : sendReply);
- }
+    /** Runs {@code sendReply} once the batch has committed and, for an operator's change, its barrier is stable. */
+    void scheduleReply(WriteBatch batch, ControllerRequest request, ControllerReply reply, Runnable sendReply) {
+        MetadataHistory history = batch.getImage().getHistory();
+        // Without a live majority only DeclareLost succeeds, and the operator needs its reply to declare the next
+        // broker.
+        boolean delayed = needsBarrier(request)
+                && !(reply instanceof ControllerReply.Failure)
+                && !history.isStable()
+                && hasLiveMajority(batch.getImage());
+        batch.addCommitCallback(
+                delayed ? () -> pendingReplies.add(new PendingReply(history.lastBarrier(), sendReply)) : sendReply);
+    }
 
- void runRound(WriteBatch batch) {
- if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2) {
- Map<Integer, MetadataReport> confirmations = reports.selectConfirmations(batch.getImage());
- raiseStableBarrier(batch, confirmations);
- updateMembers(batch, confirmations.keySet());
- } }
+    void runRound(WriteBatch batch) {
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2) {
+            Map<Integer, MetadataReport> confirmations = reports.selectConfirmations(batch.getImage());
+            raiseStableBarrier(batch, confirmations);
+            updateMembers(batch, confirmations.keySet());
+        }
+    }
 
- /** Draining is left out: it lasts only until the broker's next start, and a stopping broker must not wait. */
- private static boolean needsBarrier(ControllerRequest request) {
- return switch (request) {
- case ControllerRequest.CreateTopic create -> !create.validateOnly();
- case ControllerRequest.AddPartitions add -> !add.validateOnly();
- case ControllerRequest.AlterTopicSettings alter -> !alter.validateOnly();
- case ControllerRequest.DeleteTopic _, ControllerRequest.DeleteRecords _, ControllerRequest.AlterAcls _, ControllerRequest.AlterUser _,
- ControllerRequest.AllocateProducerIds _, ControllerRequest.DeclareLost _, ControllerRequest.ForceElection _, ControllerRequest.Reassign _,
- ControllerRequest.CancelReassignment _, ControllerRequest.Decommission _, ControllerRequest.CancelDecommission _, ControllerRequest.SetReassignmentThrottle _, ControllerRequest.FinalizeUpgrade _ -> true;
- default -> false;
- }; }
+    /** Draining is left out: it lasts only until the broker's next start, and a stopping broker must not wait. */
+    private static boolean needsBarrier(ControllerRequest request) {
+        return switch (request) {
+            case ControllerRequest.CreateTopic create -> !create.validateOnly();
+            case ControllerRequest.AddPartitions add -> !add.validateOnly();
+            case ControllerRequest.AlterTopicSettings alter -> !alter.validateOnly();
+            case ControllerRequest.DeleteTopic _,
+                    ControllerRequest.DeleteRecords _,
+                    ControllerRequest.AlterAcls _,
+                    ControllerRequest.AlterUser _,
+                    ControllerRequest.AllocateProducerIds _,
+                    ControllerRequest.DeclareLost _,
+                    ControllerRequest.ForceElection _,
+                    ControllerRequest.Reassign _,
+                    ControllerRequest.CancelReassignment _,
+                    ControllerRequest.Decommission _,
+                    ControllerRequest.CancelDecommission _,
+                    ControllerRequest.SetReassignmentThrottle _,
+                    ControllerRequest.FinalizeUpgrade _ -> true;
+            default -> false;
+        };
+    }
 
- private static boolean hasLiveMajority(MetadataImage image) { return image.getHistory().quorum().hasMajority(brokerId -> isLive(image, brokerId)); }
+    private static boolean hasLiveMajority(MetadataImage image) {
+        return image.getHistory().quorum().hasMajority(brokerId -> isLive(image, brokerId));
+    }
 
- private static boolean isLive(MetadataImage image, int brokerId) { BrokerState broker = image.findBroker(brokerId); return broker != null && broker.live(); }
+    private static boolean isLive(MetadataImage image, int brokerId) {
+        BrokerState broker = image.findBroker(brokerId);
+        return broker != null && broker.live();
+    }
 
- private static RequestException createRefusal(WriteBatch batch, String subject) {
- List<Integer> brokerIds = batch.getImage().getHistory().quorum().listBrokerIds();
- return new RequestException(ControllerError.TIMED_OUT, "a majority of brokers " + brokerIds + " must persist " + subject + ", and brokers "
- + brokerIds.stream().filter(brokerId -> !isLive(batch.getImage(), brokerId)).toList()
- + " are down; start them, or run 'epochlog broker declare-lost' for those whose disks are lost, and retry");
- }
+    private static RequestException createRefusal(WriteBatch batch, String subject) {
+        List<Integer> brokerIds = batch.getImage().getHistory().quorum().listBrokerIds();
+        return new RequestException(
+                ControllerError.TIMED_OUT,
+                "a majority of brokers " + brokerIds + " must persist " + subject + ", and brokers "
+                        + brokerIds.stream()
+                                .filter(brokerId -> !isLive(batch.getImage(), brokerId))
+                                .toList()
+                        + " are down; start them, or run 'epochlog broker declare-lost' for those whose disks are lost, and retry");
+    }
 
- /** Forcing gives up the data of the failed brokers, so their copies of the metadata must not block it. */
- private static void prepareForcedElection(WriteBatch batch) {
- MetadataImage image = batch.getImage();
- if (!image.getHistory().isGenerationStable()) { throw createRefusal(batch, "the recovered metadata"); }
- if (!hasLiveMajority(image)) { removeMembers(batch, brokerId -> !isLive(image, brokerId)); }
- }
+    /** Forcing gives up the data of the failed brokers, so their copies of the metadata must not block it. */
+    private static void prepareForcedElection(WriteBatch batch) {
+        MetadataImage image = batch.getImage();
+        if (!image.getHistory().isGenerationStable()) {
+            throw createRefusal(batch, "the recovered metadata");
+        }
+        if (!hasLiveMajority(image)) {
+            removeMembers(batch, brokerId -> !isLive(image, brokerId));
+        }
+    }
 
- private static void removeMembers(WriteBatch batch, IntPredicate isLost) { putQuorum(batch, batch.getImage().getHistory().quorum().removeMembers(isLost)); }
+    private static void removeMembers(WriteBatch batch, IntPredicate isLost) {
+        putQuorum(batch, batch.getImage().getHistory().quorum().removeMembers(isLost));
+    }
 
- private static void putQuorum(WriteBatch batch, BrokerQuorum quorum) {
- if (!quorum.equals(batch.getImage().getHistory().quorum())) {
- batch.changeImage(new MetadataRecord.SetBrokerQuorum(quorum));
- batch.addCommitCallback(() -> LOG.debug("The metadata is persisted by {}", quorum));
- } }
+    private static void putQuorum(WriteBatch batch, BrokerQuorum quorum) {
+        if (!quorum.equals(batch.getImage().getHistory().quorum())) {
+            batch.changeImage(new MetadataRecord.SetBrokerQuorum(quorum));
+            batch.addCommitCallback(() -> LOG.debug("The metadata is persisted by {}", quorum));
+        }
+    }
 
- private void raiseStableBarrier(WriteBatch batch, Map<Integer, MetadataReport> confirmations) {
- MetadataHistory history = batch.getImage().getHistory();
- if (history.quorum().memberIds().isEmpty()) { return; }
- confirmations.values().stream().mapToLong(MetadataReport::persistedBarrier)
- .filter(barrier -> barrier > history.stableBarrier() && barrier <= history.lastBarrier()).distinct()
- .filter(barrier -> history.quorum().hasMajority(brokerId -> confirmations.getOrDefault(brokerId, MetadataReport.EMPTY).persistedBarrier() >= barrier))
- .max().ifPresent(barrier -> {
- batch.changeImage(new MetadataRecord.SetBarriers(history.lastBarrier(), barrier));
- batch.addCommitCallback(() -> sendReplies(barrier));
- stabilityListener.accept(batch);
- });
- }
+    private void raiseStableBarrier(WriteBatch batch, Map<Integer, MetadataReport> confirmations) {
+        MetadataHistory history = batch.getImage().getHistory();
+        if (history.quorum().memberIds().isEmpty()) {
+            return;
+        }
+        confirmations.values().stream()
+                .mapToLong(MetadataReport::persistedBarrier)
+                .filter(barrier -> barrier > history.stableBarrier() && barrier <= history.lastBarrier())
+                .distinct()
+                .filter(barrier -> history.quorum()
+                        .hasMajority(brokerId -> confirmations
+                                        .getOrDefault(brokerId, MetadataReport.EMPTY)
+                                        .persistedBarrier()
+                                >= barrier))
+                .max()
+                .ifPresent(barrier -> {
+                    batch.changeImage(new MetadataRecord.SetBarriers(history.lastBarrier(), barrier));
+                    batch.addCommitCallback(() -> sendReplies(barrier));
+                    stabilityListener.accept(batch);
+                });
+    }
 
- private void sendReplies(long stableBarrier) {
- while (!pendingReplies.isEmpty() && pendingReplies.getFirst().barrier() <= stableBarrier) { pendingReplies.removeFirst().sender().run(); } }
+    private void sendReplies(long stableBarrier) {
+        while (!pendingReplies.isEmpty() && pendingReplies.getFirst().barrier() <= stableBarrier) {
+            pendingReplies.removeFirst().sender().run();
+        }
+    }
 
- /**
- * A broker joins only once it has an image, since otherwise it could confirm nothing after a power loss. It leaves
- * when its decommissioning begins, while it still runs and can persist its own departure.
- */
- private static void updateMembers(WriteBatch batch, Set<Integer> confirmingIds) {
- removeMembers(batch, brokerId -> batch.getImage().findBroker(brokerId) == null);
- MetadataHistory history = batch.getImage().getHistory();
- BrokerQuorum quorum = history.quorum();
- if (history.stableBarrier() < quorum.barrier() && !quorum.memberIds().isEmpty()) { return; }
- Set<Integer> currentIds = new HashSet<>(quorum.memberIds());
- List<Integer> memberIds = batch.getImage().getBrokers().stream().map(broker -> broker.identity().brokerId())
- .filter(brokerId -> currentIds.contains(brokerId) || (confirmingIds.contains(brokerId) && isLive(batch.getImage(), brokerId)))
- .filter(brokerId -> !batch.getState().getEvidence(brokerId).decommissioning()).toList();
- if (memberIds.isEmpty() || memberIds.equals(quorum.memberIds())) {
- putQuorum(batch, new BrokerQuorum(quorum.memberIds(), List.of(), quorum.barrier()));
- } else {
- batch.addBarrier();
- putQuorum(batch, new BrokerQuorum(memberIds, quorum.memberIds(), batch.getImage().getHistory().lastBarrier()));
- }
- }
+    /**
+     * A broker joins only once it has an image, since otherwise it could confirm nothing after a power loss. It leaves
+     * when its decommissioning begins, while it still runs and can persist its own departure.
+     */
+    private static void updateMembers(WriteBatch batch, Set<Integer> confirmingIds) {
+        removeMembers(batch, brokerId -> batch.getImage().findBroker(brokerId) == null);
+        MetadataHistory history = batch.getImage().getHistory();
+        BrokerQuorum quorum = history.quorum();
+        if (history.stableBarrier() < quorum.barrier() && !quorum.memberIds().isEmpty()) {
+            return;
+        }
+        Set<Integer> currentIds = new HashSet<>(quorum.memberIds());
+        List<Integer> memberIds = batch.getImage().getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .filter(brokerId -> currentIds.contains(brokerId)
+                        || (confirmingIds.contains(brokerId) && isLive(batch.getImage(), brokerId)))
+                .filter(brokerId -> !batch.getState().getEvidence(brokerId).decommissioning())
+                .toList();
+        if (memberIds.isEmpty() || memberIds.equals(quorum.memberIds())) {
+            putQuorum(batch, new BrokerQuorum(quorum.memberIds(), List.of(), quorum.barrier()));
+        } else {
+            batch.addBarrier();
+            putQuorum(
+                    batch,
+                    new BrokerQuorum(
+                            memberIds,
+                            quorum.memberIds(),
+                            batch.getImage().getHistory().lastBarrier()));
+        }
+    }
 
- private record PendingReply(long barrier, Runnable sender) {}
+    private record PendingReply(long barrier, Runnable sender) {}
 }

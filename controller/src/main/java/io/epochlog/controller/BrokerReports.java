@@ -1,30 +1,42 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.network.PeerConnection;
 import java.util.LinkedHashMap;
-import io.epochlog.controller.protocol.MetadataReport;
-import java.util.NavigableMap;
-import java.util.function.Predicate;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
 /** The latest {@link MetadataReport} on each open broker connection. Confined to the state thread. */
 final class BrokerReports {
- private final Map<PeerConnection, MetadataReport> reports = new LinkedHashMap<>();
+    private final Map<PeerConnection, MetadataReport> reports = new LinkedHashMap<>();
 
- void putReport(PeerConnection connection, MetadataReport report) { reports.put(connection, report); }
+    void putReport(PeerConnection connection, MetadataReport report) {
+        reports.put(connection, report);
+    }
 
- void removeReport(PeerConnection connection) { reports.remove(connection); }
+    void removeReport(PeerConnection connection) {
+        reports.remove(connection);
+    }
 
- /** Returns the matching reports by broker ID. */
- NavigableMap<Integer, MetadataReport> selectReports(Predicate<MetadataReport> condition) {
- NavigableMap<Integer, MetadataReport> selected = new TreeMap<>();
- reports.forEach((connection, report) -> { if (condition.test(report)) { selected.put(connection.getRemoteNodeId(), report); } });
- return selected; }
+    /** Returns the matching reports by broker ID. */
+    NavigableMap<Integer, MetadataReport> selectReports(Predicate<MetadataReport> condition) {
+        NavigableMap<Integer, MetadataReport> selected = new TreeMap<>();
+        reports.forEach((connection, report) -> {
+            if (condition.test(report)) {
+                selected.put(connection.getRemoteNodeId(), report);
+            }
+        });
+        return selected;
+    }
 
- /** Returns the reports of the brokers that have persisted {@code image} or one of its ancestors. */
- NavigableMap<Integer, MetadataReport> selectConfirmations(MetadataImage image) {
- return selectReports(report -> report.persistedBarrier() != MetadataReport.NO_IMAGE
- && Objects.equals(report.clusterId(), image.getClusterId()) && !report.refusesImage(image)); }
+    /** Returns the reports of the brokers that have persisted {@code image} or one of its ancestors. */
+    NavigableMap<Integer, MetadataReport> selectConfirmations(MetadataImage image) {
+        return selectReports(report -> report.persistedBarrier() != MetadataReport.NO_IMAGE
+                && Objects.equals(report.clusterId(), image.getClusterId())
+                && !report.refusesImage(image));
+    }
 }

@@ -1,10 +1,8 @@
 package io.epochlog.controller;
 
-import io.epochlog.controller.protocol.MetadataReport;
-import java.util.function.Predicate;
-import java.util.Objects;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
@@ -14,9 +12,11 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The CONTROL connections of brokers, which stay open while the controller is a standby. Confined to the state thread. */
@@ -25,12 +25,21 @@ final class ControlService {
     private static final int MAX_PUSH_BYTES_PER_DELTA = 4 << 20;
 
     private final ControllerSettings settings;
-    private final DeltaLog deltaLog; private final BrokerReports reports; private final Predicate<MetadataReport> reportListener;
+    private final DeltaLog deltaLog;
+    private final BrokerReports reports;
+    private final Predicate<MetadataReport> reportListener;
     private final Set<Link> links = new LinkedHashSet<>();
-    private @Nullable Function<PeerConnection, BrokerSession> sessionFactory; private @Nullable String inactiveReason;
+    private @Nullable Function<PeerConnection, BrokerSession> sessionFactory;
+    private @Nullable String inactiveReason;
 
     /** {@code reportListener} gets each report, and returns whether its broker may be served. */
- ControlService(ControllerSettings settings, DeltaLog deltaLog, BrokerReports reports, Predicate<MetadataReport> reportListener) { this.reports = reports; this.reportListener = reportListener;
+    ControlService(
+            ControllerSettings settings,
+            DeltaLog deltaLog,
+            BrokerReports reports,
+            Predicate<MetadataReport> reportListener) {
+        this.reports = reports;
+        this.reportListener = reportListener;
         this.settings = settings;
         this.deltaLog = deltaLog;
     }
@@ -50,9 +59,11 @@ final class ControlService {
         }
     }
 
-    void setInactiveReason(@Nullable String reason) { inactiveReason = reason; }
+    void setInactiveReason(@Nullable String reason) {
+        inactiveReason = reason;
+    }
 
-void announceDeactivation() {
+    void announceDeactivation() {
         sessionFactory = null;
         for (Link link : links) {
             link.session = null;
@@ -101,7 +112,8 @@ void announceDeactivation() {
         for (Iterator<Link> iterator = links.iterator(); iterator.hasNext(); ) {
             Link link = iterator.next();
             if (++link.idleTicks > maxIdleTicks) {
-                link.connection.close(); reports.removeReport(link.connection);
+                link.connection.close();
+                reports.removeReport(link.connection);
                 iterator.remove();
             }
         }
@@ -110,7 +122,8 @@ void announceDeactivation() {
     private final class Link implements PeerListener {
         private final PeerConnection connection;
         private @Nullable BrokerSession session;
-        private long idleTicks; private boolean refusing;
+        private long idleTicks;
+        private boolean refusing;
 
         Link(PeerConnection connection) {
             this.connection = connection;
@@ -120,17 +133,19 @@ void announceDeactivation() {
         public void handleMessage(ByteBuffer bytes) {
             idleTicks = 0;
             if (BrokerMessage.isPropose(bytes)) {
-                if (session != null && !refusing) { session.queueProposals(bytes);
+                if (session != null && !refusing) {
+                    session.queueProposals(bytes);
                 }
                 return;
             }
             BrokerMessage message = connection.decodeMessage(BrokerMessage.CODEC, bytes);
             if (message instanceof BrokerMessage.Ping ping) {
- MetadataReport report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY);
- reports.putReport(connection, report);
- refusing = !reportListener.test(report);
- }
- if (session != null && !refusing) { session.handleMessage(message);
+                MetadataReport report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY);
+                reports.putReport(connection, report);
+                refusing = !reportListener.test(report);
+            }
+            if (session != null && !refusing) {
+                session.handleMessage(message);
             } else if (message instanceof BrokerMessage.Ping) {
                 sendStandbyStatus();
             }
@@ -138,7 +153,8 @@ void announceDeactivation() {
 
         @Override
         public void handleClose(CloseReason reason) {
-            links.remove(this); reports.removeReport(connection);
+            links.remove(this);
+            reports.removeReport(connection);
             if (session != null) {
                 session.handleClose();
             }

@@ -29,22 +29,26 @@ import org.slf4j.LoggerFactory;
  * it leads the log. Confined to the state thread.
  */
 public final class ControllerNode {
-    private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class); private static final long WARNING_INTERVAL_MS = 10_000;
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+    private static final long WARNING_INTERVAL_MS = 10_000;
 
     private final NodeRuntime runtime;
     private final Map<Integer, Endpoint> voters;
     private final ControllerSettings settings;
     private final ControllerMetrics controllerMetrics;
-    private final DeltaLog deltaLog; private final BrokerReports reports = new BrokerReports(); private final DescentGuard guard;
+    private final DeltaLog deltaLog;
+    private final BrokerReports reports = new BrokerReports();
+    private final DescentGuard guard;
     private final ControlService controlService;
     private final MetadataService metadataService;
     private final MetadataLog log;
     private ControllerState state = new ControllerState();
     private long appliedIndex;
     /** Exists while this node leads the log, but acts only once {@code guard} allows it. */
- private @Nullable ActiveController activeController;
+    private @Nullable ActiveController activeController;
 
- private boolean active; private long nextWarningMs;
+    private boolean active;
+    private long nextWarningMs;
 
     private ControllerNode(
             NodeRuntime runtime,
@@ -56,7 +60,8 @@ public final class ControllerNode {
         this.settings = settings;
         controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
-        guard = new DescentGuard(reports, () -> state); controlService = new ControlService(settings, deltaLog, reports, this::handleReport);
+        guard = new DescentGuard(reports, () -> state);
+        controlService = new ControlService(settings, deltaLog, reports, this::handleReport);
         metadataService = new MetadataService(
                 runtime,
                 this::getImage,
@@ -76,7 +81,8 @@ public final class ControllerNode {
                 runtime, voters, settings, listener -> RaftMetadataLog.start(runtime, voters, raftSettings, listener));
         runtime.network().listen(PeerService.CONTROL, node.controlService::acceptConnection);
         runtime.network().listen(PeerService.METADATA, node.metadataService::acceptConnection);
-        runtime.network().listen(PeerService.RECOVERY, RunningControllerResponder::new); runtime.loop().repeatEveryMs(settings.failureDetection().tickIntervalMs(), node::runTick);
+        runtime.network().listen(PeerService.RECOVERY, RunningControllerResponder::new);
+        runtime.loop().repeatEveryMs(settings.failureDetection().tickIntervalMs(), node::runTick);
         node.registerGauges(runtime.metrics());
         return node;
     }
@@ -91,15 +97,21 @@ public final class ControllerNode {
     }
 
     /** Returns why this controller leads the log but does not act (R16), or null. */
- public @Nullable String findInactiveReason() { return activeController == null || active ? null : guard.findInactiveReason(); }
+    public @Nullable String findInactiveReason() {
+        return activeController == null || active ? null : guard.findInactiveReason();
+    }
 
- /** Returns whether this controller has caught up since it started (R13). */
+    /** Returns whether this controller has caught up since it started (R13). */
     public boolean isCaughtUp() {
         return log.isCaughtUp();
     }
 
     private void registerGauges(Metrics metrics) {
-        metrics.registerGauge("controller_active", "1 on the active controller.", () -> isActive() ? 1 : 0); metrics.registerGauge("controller_halted", "1 if a broker refused the metadata, so that it must be recovered.", () -> guard.findHaltReason() == null ? 0 : 1);
+        metrics.registerGauge("controller_active", "1 on the active controller.", () -> isActive() ? 1 : 0);
+        metrics.registerGauge(
+                "controller_halted",
+                "1 if a broker refused the metadata, so that it must be recovered.",
+                () -> guard.findHaltReason() == null ? 0 : 1);
         metrics.registerGauge(
                 "controller_metadata_index",
                 "The index of the committed image.",
@@ -121,44 +133,60 @@ public final class ControllerNode {
     private void runTick() {
         controlService.runTick();
         reviewActivation();
- if (activeController != null && active) { activeController.runTick(); } }
+        if (activeController != null && active) {
+            activeController.runTick();
+        }
+    }
 
- /** Returns whether the broker may be served. Only the leader can judge that, since a standby lags. */
- private boolean handleReport(MetadataReport report) {
- if (activeController == null) { return true; }
- if (report.refusesImage(getImage())) {
- if (guard.findHaltReason() == null) { activeController.getQueue().addOperation(guard::haltIfRefused); }
- return false;
- }
- if (active) { activeController.handleReport(); }
- return true;
- }
+    /** Returns whether the broker may be served. Only the leader can judge that, since a standby lags. */
+    private boolean handleReport(MetadataReport report) {
+        if (activeController == null) {
+            return true;
+        }
+        if (report.refusesImage(getImage())) {
+            if (guard.findHaltReason() == null) {
+                activeController.getQueue().addOperation(guard::haltIfRefused);
+            }
+            return false;
+        }
+        if (active) {
+            activeController.handleReport();
+        }
+        return true;
+    }
 
- /** R16: lets the leader of the log begin to act, or halts it. */
- private void reviewActivation() {
- ActiveController controller = activeController;
- if (controller == null || (active && guard.findHaltReason() == null)) { return; }
- String reason = guard.findInactiveReason();
- controlService.setInactiveReason(reason);
- long nowMs = runtime.loop().getMonotonicMs();
- if (reason == null) {
- active = true;
- controller.writeFirstEntry(() -> announceActivation(controller));
- } else if (active) {
- active = false;
- controller.close();
- controlService.announceDeactivation();
- } else if (nowMs >= nextWarningMs) {
- nextWarningMs = nowMs + WARNING_INTERVAL_MS;
- LOG.warn("Controller {} is not active: {}", runtime.nodeId(), reason);
- }
- }
+    /** R16: lets the leader of the log begin to act, or halts it. */
+    private void reviewActivation() {
+        ActiveController controller = activeController;
+        if (controller == null || (active && guard.findHaltReason() == null)) {
+            return;
+        }
+        String reason = guard.findInactiveReason();
+        controlService.setInactiveReason(reason);
+        long nowMs = runtime.loop().getMonotonicMs();
+        if (reason == null) {
+            active = true;
+            controller.writeFirstEntry(() -> announceActivation(controller));
+        } else if (active) {
+            active = false;
+            controller.close();
+            controlService.announceDeactivation();
+        } else if (nowMs >= nextWarningMs) {
+            nextWarningMs = nowMs + WARNING_INTERVAL_MS;
+            LOG.warn("Controller {} is not active: {}", runtime.nodeId(), reason);
+        }
+    }
 
- private void announceActivation(ActiveController controller) {
- if (active) {
- LOG.info("Controller {} is active from index={} in clusterId={}", runtime.nodeId(), appliedIndex, getImage().getClusterId());
- controlService.announceActivation(controller, appliedIndex);
- } }
+    private void announceActivation(ActiveController controller) {
+        if (active) {
+            LOG.info(
+                    "Controller {} is active from index={} in clusterId={}",
+                    runtime.nodeId(),
+                    appliedIndex,
+                    getImage().getClusterId());
+            controlService.announceActivation(controller, appliedIndex);
+        }
+    }
 
     private final class LogListener implements MetadataLog.Listener {
         @Override
@@ -174,9 +202,15 @@ public final class ControllerNode {
                 metadataService.answerWaitingFetches();
             }
             if (activeController != null) {
-                activeController.getQueue().handleCommit(entry); reviewActivation(); } }
+                activeController.getQueue().handleCommit(entry);
+                reviewActivation();
+            }
+        }
 
- @Override public void handleNewEntry() { guard.markConfirmed(); }
+        @Override
+        public void handleNewEntry() {
+            guard.markConfirmed();
+        }
 
         @Override
         public Supplier<ByteBuffer> captureSnapshot() {
@@ -199,9 +233,10 @@ public final class ControllerNode {
 
         @Override
         public void handleActivation() {
-            activeController = new ActiveController(runtime, controllerMetrics, voters, settings, log, () -> state, reports);
- nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
- reviewActivation();
+            activeController =
+                    new ActiveController(runtime, controllerMetrics, voters, settings, log, () -> state, reports);
+            nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
+            reviewActivation();
         }
 
         @Override
@@ -209,7 +244,9 @@ public final class ControllerNode {
             if (activeController != null) {
                 LOG.info("Controller {} is no longer active", runtime.nodeId());
                 activeController.close();
-                activeController = null; active = false; controlService.setInactiveReason(null);
+                activeController = null;
+                active = false;
+                controlService.setInactiveReason(null);
                 controlService.announceDeactivation();
             }
         }

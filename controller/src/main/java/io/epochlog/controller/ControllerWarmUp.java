@@ -1,6 +1,5 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.MetadataImage;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.state.ControllerState;
@@ -9,6 +8,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.WalPosition;
@@ -153,7 +153,8 @@ public final class ControllerWarmUp {
         operation.accept(batch);
         LogEntry entry = LogEntry.decodeEntry(new LogEntry(entryIndex, batch.getRecords())
                 .encodeEntry(batch.getImage().getFeatureVersion()));
-        MetadataImage previousImage = state.getImage(); state.replayRecords(++entryIndex, entry.records());
+        MetadataImage previousImage = state.getImage();
+        state.replayRecords(++entryIndex, entry.records());
         deltaLog.appendDelta(previousImage, state.getImage(), entry.listImageRecords());
     }
 

@@ -1,11 +1,11 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.Generations;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.WalPosition;
@@ -23,14 +23,18 @@ final class Credibility {
      */
     static boolean isCredible(ControllerState state, PartitionId partitionId, PartitionState partition, int brokerId) {
         BrokerIncarnation member = partition.findIsrMember(brokerId);
-        return member != null && !Generations.isRecoveredIncarnation(member.incarnation()) && !state.getEvidence(brokerId).losses().hasLossAfter(partitionId, member.incarnation());
+        return member != null
+                && !Generations.isRecoveredIncarnation(member.incarnation())
+                && !state.getEvidence(brokerId).losses().hasLossAfter(partitionId, member.incarnation());
     }
 
     /** R8: returns whether the whole disk is empty, replaced, damaged or older than {@code knownPosition}. */
     static boolean isDiskLost(BrokerEvidence evidence, WalPosition knownPosition, DiskReport report) {
         // A recovered image has no directory IDs; the broker's own flags cover its earlier losses.
- boolean directoryKnown = !Generations.isRecoveredIncarnation(evidence.registration().incarnation());
- return (directoryKnown && !report.directoryId().equals(evidence.registration().directoryId()))
+        boolean directoryKnown =
+                !Generations.isRecoveredIncarnation(evidence.registration().incarnation());
+        return (directoryKnown
+                        && !report.directoryId().equals(evidence.registration().directoryId()))
                 || report.allPartitionsDamaged()
                 || report.walPosition().compareTo(knownPosition) < 0;
     }

@@ -23,9 +23,16 @@ final class DeltaLog {
     }
 
     /** {@code records} lead from {@code previousImage} to {@code image}. */
- void appendDelta(MetadataImage previousImage, MetadataImage image, List<MetadataRecord> records) { long previousIndex = previousImage.getIndex();
+    void appendDelta(MetadataImage previousImage, MetadataImage image, List<MetadataRecord> records) {
+        long previousIndex = previousImage.getIndex();
         ByteBuffer bytes = new RecordList(records).encodePayload(image.getFeatureVersion());
-        deltasByPreviousIndex.put(previousIndex, new ControllerMessage.Delta(previousIndex, image.getIndex(), bytes, previousImage.getHistory().getActivationId()));
+        deltasByPreviousIndex.put(
+                previousIndex,
+                new ControllerMessage.Delta(
+                        previousIndex,
+                        image.getIndex(),
+                        bytes,
+                        previousImage.getHistory().getActivationId()));
         totalBytes += bytes.remaining();
         while (totalBytes > retainedBytes && deltasByPreviousIndex.size() > 1) {
             totalBytes -=

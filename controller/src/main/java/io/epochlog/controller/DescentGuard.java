@@ -1,72 +1,105 @@
 package io.epochlog.controller;
 
-import org.slf4j.Logger;
-import io.epochlog.metadata.MetadataImage;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
-import java.util.function.Supplier;
-import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.protocol.MetadataReport;
-import io.epochlog.runtime.FeatureVersion;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerQuorum;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * R16: keeps controllers whose disks were all restored or lost from acting. They cannot tell that from a power loss, so
  * they compare their log with what the brokers have seen. Confined to the state thread.
  */
 final class DescentGuard {
- private static final Logger LOG = LoggerFactory.getLogger(DescentGuard.class); private static final String REMEDY = "stop all controllers and run 'epochlog cluster recover'";
+    private static final Logger LOG = LoggerFactory.getLogger(DescentGuard.class);
+    private static final String REMEDY = "stop all controllers and run 'epochlog cluster recover'";
 
- private final BrokerReports reports;
- private final Supplier<ControllerState> committedState;
- private boolean confirmed;
- /** At feature version 1 the log cannot hold the halt, which then lasts until this process ends. */
- private @Nullable String localHaltReason;
+    private final BrokerReports reports;
+    private final Supplier<ControllerState> committedState;
+    private boolean confirmed;
+    /** At feature version 1 the log cannot hold the halt, which then lasts until this process ends. */
+    private @Nullable String localHaltReason;
 
- DescentGuard(BrokerReports reports, Supplier<ControllerState> committedState) { this.reports = reports; this.committedState = committedState; }
+    DescentGuard(BrokerReports reports, Supplier<ControllerState> committedState) {
+        this.reports = reports;
+        this.committedState = committedState;
+    }
 
- /** A controller that was allowed to act has written an entry since this process started, so the log is current. */
- void markConfirmed() { confirmed = true; }
+    /** A controller that was allowed to act has written an entry since this process started, so the log is current. */
+    void markConfirmed() {
+        confirmed = true;
+    }
 
- @Nullable String findHaltReason() { return localHaltReason != null ? localHaltReason : committedState.get().getHaltReason(); }
+    @Nullable
+    String findHaltReason() {
+        return localHaltReason != null ? localHaltReason : committedState.get().getHaltReason();
+    }
 
- /** Returns why the leader of the log must not act, or null if it may. */
- @Nullable String findInactiveReason() {
- MetadataImage image = committedState.get().getImage();
- if (image.getClusterId() == null) { return findReasonNotToCreateCluster(); }
- String reason = findHaltReason() != null ? findHaltReason() : findRefusal(image);
- if (reason != null || confirmed) { return reason; }
- BrokerQuorum quorum = image.getHistory().quorum();
- Set<Integer> confirmingIds = reports.selectConfirmations(image).keySet();
- return quorum.hasMajority(confirmingIds::contains) ? null
- : "all controllers have restarted, and wait until a majority of brokers " + quorum.listBrokerIds() + " confirms their metadata; so far "
- + confirmingIds + " did. Start the others or, if their disks are lost, " + REMEDY + " with --lost-brokers";
- }
+    /** Returns why the leader of the log must not act, or null if it may. */
+    @Nullable
+    String findInactiveReason() {
+        MetadataImage image = committedState.get().getImage();
+        if (image.getClusterId() == null) {
+            return findReasonNotToCreateCluster();
+        }
+        String reason = findHaltReason() != null ? findHaltReason() : findRefusal(image);
+        if (reason != null || confirmed) {
+            return reason;
+        }
+        BrokerQuorum quorum = image.getHistory().quorum();
+        Set<Integer> confirmingIds = reports.selectConfirmations(image).keySet();
+        return quorum.hasMajority(confirmingIds::contains)
+                ? null
+                : "all controllers have restarted, and wait until a majority of brokers " + quorum.listBrokerIds()
+                        + " confirms their metadata; so far " + confirmingIds
+                        + " did. Start the others or, if their disks are lost, " + REMEDY + " with --lost-brokers";
+    }
 
- /** A deposed controller also sees refusals, but its batch never commits. */
- void haltIfRefused(WriteBatch batch) {
- String reason = findHaltReason() == null ? findRefusal(committedState.get().getImage()) : null;
- if (reason == null) { return; }
- if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2) { batch.addRecord(new ControllerRecord.Halt(reason)); }
- batch.addCommitCallback(() -> { localHaltReason = reason; LOG.error("A broker refused the metadata, and {}", reason); });
- }
+    /** A deposed controller also sees refusals, but its batch never commits. */
+    void haltIfRefused(WriteBatch batch) {
+        String reason =
+                findHaltReason() == null ? findRefusal(committedState.get().getImage()) : null;
+        if (reason == null) {
+            return;
+        }
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2) {
+            batch.addRecord(new ControllerRecord.Halt(reason));
+        }
+        batch.addCommitCallback(() -> {
+            localHaltReason = reason;
+            LOG.error("A broker refused the metadata, and {}", reason);
+        });
+    }
 
- private @Nullable String findRefusal(MetadataImage image) {
- Map.Entry<Integer, MetadataReport> refusal = reports.selectReports(report -> report.refusesImage(image)).firstEntry();
- return refusal == null ? null
- : "the controllers are halted: their metadata (generation=" + image.getGeneration() + ", index=" + image.getIndex()
- + ") does not descend from that of brokerId=" + refusal.getKey() + " (generation=" + refusal.getValue().generation()
- + ", index=" + refusal.getValue().highestIndex() + "), as after a restore from a backup; " + REMEDY;
- }
+    private @Nullable String findRefusal(MetadataImage image) {
+        Map.Entry<Integer, MetadataReport> refusal =
+                reports.selectReports(report -> report.refusesImage(image)).firstEntry();
+        return refusal == null
+                ? null
+                : "the controllers are halted: their metadata (generation=" + image.getGeneration() + ", index="
+                        + image.getIndex()
+                        + ") does not descend from that of brokerId=" + refusal.getKey() + " (generation="
+                        + refusal.getValue().generation()
+                        + ", index=" + refusal.getValue().highestIndex() + "), as after a restore from a backup; "
+                        + REMEDY;
+    }
 
- /** A new cluster ID would make every broker of an existing cluster stop as foreign. */
- private @Nullable String findReasonNotToCreateCluster() {
- Map.Entry<Integer, MetadataReport> member = reports.selectReports(report -> report.clusterId() != null).firstEntry();
- if (member != null) {
- return "the controllers have no metadata, but brokerId=" + member.getKey() + " belongs to clusterId=" + member.getValue().clusterId()
- + "; " + REMEDY + ", or give that broker an empty data directory if this cluster is new"; }
- return reports.selectReports(_ -> true).isEmpty() ? "the controllers wait for the first broker" : null;
- }
+    /** A new cluster ID would make every broker of an existing cluster stop as foreign. */
+    private @Nullable String findReasonNotToCreateCluster() {
+        Map.Entry<Integer, MetadataReport> member =
+                reports.selectReports(report -> report.clusterId() != null).firstEntry();
+        if (member != null) {
+            return "the controllers have no metadata, but brokerId=" + member.getKey() + " belongs to clusterId="
+                    + member.getValue().clusterId() + "; " + REMEDY
+                    + ", or give that broker an empty data directory if this cluster is new";
+        }
+        return reports.selectReports(_ -> true).isEmpty() ? "the controllers wait for the first broker" : null;
+    }
 }

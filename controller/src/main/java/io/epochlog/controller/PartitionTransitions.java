@@ -19,9 +19,18 @@ final class PartitionTransitions {
             PartitionState state,
             @Nullable BrokerIncarnation leader,
             List<BrokerIncarnation> orderedIsr,
-            ElectionKind kind, int featureVersion) { return beginEpoch(state, Math.incrementExact(state.epoch()), leader, orderedIsr, kind, featureVersion); }
+            ElectionKind kind,
+            int featureVersion) {
+        return beginEpoch(state, Math.incrementExact(state.epoch()), leader, orderedIsr, kind, featureVersion);
+    }
 
- static PartitionState beginEpoch(PartitionState state, int epoch, @Nullable BrokerIncarnation leader, List<BrokerIncarnation> orderedIsr, ElectionKind kind, int featureVersion) {
+    static PartitionState beginEpoch(
+            PartitionState state,
+            int epoch,
+            @Nullable BrokerIncarnation leader,
+            List<BrokerIncarnation> orderedIsr,
+            ElectionKind kind,
+            int featureVersion) {
         return new PartitionState(
                 state.replicas(),
                 state.targetReplicas(),

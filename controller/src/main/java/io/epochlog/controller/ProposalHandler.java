@@ -1,7 +1,5 @@
 package io.epochlog.controller;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.MetadataImage;
@@ -9,20 +7,21 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.PartitionProposal;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the proposals of replicas. Confined to the state thread. */
 final class ProposalHandler {
- private static final int MAX_DEFERRED_STARTS = 5_000;
-
+    private static final int MAX_DEFERRED_STARTS = 5_000;
 
     private final LeaderElections elections;
     private final RecoveryElections recoveries;
     private final FailureDetector detector;
     private final Reassignments reassignments;
     private final ControllerMetrics metrics;
- private final Map<PartitionId, DeferredStart> deferredStarts = new LinkedHashMap<>();
+    private final Map<PartitionId, DeferredStart> deferredStarts = new LinkedHashMap<>();
 
     ProposalHandler(
             ControllerMetrics metrics,
@@ -47,8 +46,10 @@ final class ProposalHandler {
         switch (proposal) {
             case PartitionProposal.StartEpoch start -> {
                 if (isStartPremature(batch, partitionId, partition)) {
- if (deferredStarts.size() < MAX_DEFERRED_STARTS) { deferredStarts.put(partitionId, new DeferredStart(sender, start)); }
- } else if (start.version() == partition.version()) {
+                    if (deferredStarts.size() < MAX_DEFERRED_STARTS) {
+                        deferredStarts.put(partitionId, new DeferredStart(sender, start));
+                    }
+                } else if (start.version() == partition.version()) {
                     settleProposal(
                             batch,
                             partitionId,
@@ -81,19 +82,20 @@ final class ProposalHandler {
     }
 
     /** Follows a stable barrier, so that a new topic need not wait for its leaders to repeat their proposals. */
- void retryDeferredStarts(WriteBatch batch) {
- List<DeferredStart> starts = List.copyOf(deferredStarts.values());
- deferredStarts.clear();
- starts.forEach(start -> handleProposal(batch, start.sender(), start.proposal()));
- }
+    void retryDeferredStarts(WriteBatch batch) {
+        List<DeferredStart> starts = List.copyOf(deferredStarts.values());
+        deferredStarts.clear();
+        starts.forEach(start -> handleProposal(batch, start.sender(), start.proposal()));
+    }
 
- /** R16: no record is written to a partition, or after a forced election, that a recovery could forget. */
- private static boolean isStartPremature(WriteBatch batch, PartitionId partitionId, PartitionState partition) {
- LineageEntry lastStart = partition.lastStart();
- return (lastStart == null || lastStart.epoch() < partition.lastForcedEpoch()) && batch.getState().isAwaitingBarrier(partitionId);
- }
+    /** R16: no record is written to a partition, or after a forced election, that a recovery could forget. */
+    private static boolean isStartPremature(WriteBatch batch, PartitionId partitionId, PartitionState partition) {
+        LineageEntry lastStart = partition.lastStart();
+        return (lastStart == null || lastStart.epoch() < partition.lastForcedEpoch())
+                && batch.getState().isAwaitingBarrier(partitionId);
+    }
 
- /**
+    /**
      * A leader with a full disk is replaced only if two other members have space. With fewer, writes are refused under
      * any leader, and a new epoch might not commit, which would stop reads and retention too.
      */
@@ -176,5 +178,5 @@ final class ProposalHandler {
         elections.reconcilePartition(batch, partitionId);
     }
 
-private record DeferredStart(BrokerIncarnation sender, PartitionProposal.StartEpoch proposal) {}
+    private record DeferredStart(BrokerIncarnation sender, PartitionProposal.StartEpoch proposal) {}
 }

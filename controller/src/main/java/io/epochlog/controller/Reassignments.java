@@ -1,6 +1,5 @@
 package io.epochlog.controller;
 
-import java.util.TreeSet;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Moves replicas between brokers (R12). Confined to the state thread.
@@ -61,10 +61,15 @@ final class Reassignments {
     }
 
     /** Returns the partitions whose assignment includes {@code brokerId}, or is about to. */
- static Set<PartitionId> listPresentAndPendingReplicas(WriteBatch batch, int brokerId) {
- Set<PartitionId> partitionIds = new TreeSet<>(batch.getState().getPartitionIndex().getLoad(brokerId).partitions());
- batch.getState().getOriginalAssignments().keySet().stream().filter(partitionId -> batch.getPartition(partitionId).targetReplicas().contains(brokerId)).forEach(partitionIds::add);
- return partitionIds; }
+    static Set<PartitionId> listPresentAndPendingReplicas(WriteBatch batch, int brokerId) {
+        Set<PartitionId> partitionIds = new TreeSet<>(
+                batch.getState().getPartitionIndex().getLoad(brokerId).partitions());
+        batch.getState().getOriginalAssignments().keySet().stream()
+                .filter(partitionId ->
+                        batch.getPartition(partitionId).targetReplicas().contains(brokerId))
+                .forEach(partitionIds::add);
+        return partitionIds;
+    }
 
     void cancelReassignment(WriteBatch batch, PartitionId partitionId) {
         if (RequestException.requirePartition(batch.getImage(), partitionId)
@@ -123,7 +128,7 @@ final class Reassignments {
                 .map(brokerId -> getWindow(stepWindows, brokerId))
                 .toList();
         // R16: a recovery must know every broker that can hold committed records.
- if (batch.getState().isAwaitingBarrier(partitionId) || !windows.stream().allMatch(MoveWindow::hasRoom)) {
+        if (batch.getState().isAwaitingBarrier(partitionId) || !windows.stream().allMatch(MoveWindow::hasRoom)) {
             return false;
         }
         List<Integer> targetReplicas = partition.targetReplicas();
@@ -138,7 +143,8 @@ final class Reassignments {
             return true;
         } else if (haveLeftIsr(partition)
                 && targetReplicas.stream()
-                        .allMatch(brokerId -> inSyncIds.contains(brokerId) || originalReplicas.contains(brokerId))) { batch.addBarrier();
+                        .allMatch(brokerId -> inSyncIds.contains(brokerId) || originalReplicas.contains(brokerId))) {
+            batch.addBarrier();
             batch.putPartition(
                     partitionId, PartitionTransitions.changeAssignment(partition, targetReplicas, List.of()));
             batch.addRecord(new ControllerRecord.PutOriginalReplicas(partitionId, List.of()));

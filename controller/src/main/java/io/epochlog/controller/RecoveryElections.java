@@ -55,10 +55,13 @@ final class RecoveryElections {
         long receivedMs = previous != null && previous.sender().equals(sender) && previous.epoch() == proposal.epoch()
                 ? previous.receivedMs()
                 : clockMs.getAsLong();
-        reportsByBroker.put(sender.brokerId(), new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), receivedMs));
+        reportsByBroker.put(
+                sender.brokerId(),
+                new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), receivedMs));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
-        if (isDecidable(batch.getState(), partitionId, partition, validReports) || isDecidableAfterRecovery(batch.getImage(), partition, validReports)) {
+        if (isDecidable(batch.getState(), partitionId, partition, validReports)
+                || isDecidableAfterRecovery(batch.getImage(), partition, validReports)) {
             completeElection(batch, partitionId, selectHighest(batch, partition, validReports), ElectionKind.RECOVERY);
         }
     }
@@ -78,15 +81,18 @@ final class RecoveryElections {
     }
 
     /**
- * R16: the true ISR is unknown, but it had two members, so one of them is among any intact logs of all replicas but
- * one. That member has stopped following the old leader, which therefore commits nothing more.
- */
- private static boolean isDecidableAfterRecovery(MetadataImage image, PartitionState partition, List<Report> validReports) {
- return partition.hasRecoveredMember() && image.getHistory().isGenerationStable()
- && validReports.stream().filter(report -> !report.logLost()).count() >= partition.getCombinedReplicas().size() - 1;
- }
+     * R16: the true ISR is unknown, but it had two members, so one of them is among any intact logs of all replicas but
+     * one. That member has stopped following the old leader, which therefore commits nothing more.
+     */
+    private static boolean isDecidableAfterRecovery(
+            MetadataImage image, PartitionState partition, List<Report> validReports) {
+        return partition.hasRecoveredMember()
+                && image.getHistory().isGenerationStable()
+                && validReports.stream().filter(report -> !report.logLost()).count()
+                        >= partition.getCombinedReplicas().size() - 1;
+    }
 
- /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
+    /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
     private BrokerIncarnation selectHighest(WriteBatch batch, PartitionState partition, List<Report> validReports) {
         LogPosition highest =
                 Collections.max(validReports.stream().map(Report::position).toList());
@@ -181,5 +187,6 @@ final class RecoveryElections {
                 .toList();
     }
 
-    private record Report(BrokerIncarnation sender, int epoch, LogPosition position, boolean logLost, long receivedMs) {}
+    private record Report(
+            BrokerIncarnation sender, int epoch, LogPosition position, boolean logLost, long receivedMs) {}
 }

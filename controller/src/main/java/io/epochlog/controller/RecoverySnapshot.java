@@ -1,74 +1,104 @@
 package io.epochlog.controller;
 
-import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.metadata.MetadataImage;
+import io.epochlog.controller.state.BrokerEvidence;
+import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.LogEntry;
-import java.util.Set;
-import java.util.UUID;
-import io.epochlog.metadata.PartitionState;
-import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.FeatureVersion;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.epochlog.metadata.Generations;
-import io.epochlog.controller.state.BrokerEvidence;
-import java.util.ArrayList;
-import io.epochlog.metadata.PartitionId;
-import java.nio.ByteBuffer;
-import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.controller.state.ControllerRecord;
-import io.epochlog.metadata.BrokerQuorum;
+import java.util.Set;
+import java.util.UUID;
+
 /** R16: turns a broker's image into the first state of a generation, in which no broker is live and no partition has a leader. */
 public final class RecoverySnapshot {
- private static final UUID UNKNOWN_ID = new UUID(0, 0);
+    private static final UUID UNKNOWN_ID = new UUID(0, 0);
 
- private final List<ControllerRecord> records = new ArrayList<>();
- private final int generation;
- private final Set<Integer> lostBrokerIds;
+    private final List<ControllerRecord> records = new ArrayList<>();
+    private final int generation;
+    private final Set<Integer> lostBrokerIds;
 
- private RecoverySnapshot(int generation, Set<Integer> lostBrokerIds) { this.generation = generation; this.lostBrokerIds = lostBrokerIds; }
+    private RecoverySnapshot(int generation, Set<Integer> lostBrokerIds) {
+        this.generation = generation;
+        this.lostBrokerIds = lostBrokerIds;
+    }
 
- /** Returns a snapshot of the metadata log. */
- public static ByteBuffer encodeSnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
- RecoverySnapshot snapshot = new RecoverySnapshot(generation, lostBrokerIds);
- image.toRecords().forEach(snapshot::convertRecord);
- snapshot.records.add(new ControllerRecord.SetNextProducerId(Generations.getFirstProducerId(generation)));
- snapshot.records.add(new ControllerRecord.SetFirstEpoch(Generations.getFirstEpoch(generation)));
- return new LogEntry(Generations.getFirstIndex(generation), snapshot.records).encodeEntry(image.getFeatureVersion());
- }
+    /** Returns a snapshot of the metadata log. */
+    public static ByteBuffer encodeSnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
+        RecoverySnapshot snapshot = new RecoverySnapshot(generation, lostBrokerIds);
+        image.toRecords().forEach(snapshot::convertRecord);
+        snapshot.records.add(new ControllerRecord.SetNextProducerId(Generations.getFirstProducerId(generation)));
+        snapshot.records.add(new ControllerRecord.SetFirstEpoch(Generations.getFirstEpoch(generation)));
+        return new LogEntry(Generations.getFirstIndex(generation), snapshot.records)
+                .encodeEntry(image.getFeatureVersion());
+    }
 
- private void convertRecord(MetadataRecord record) {
- switch (record) {
- case MetadataRecord.BeginActivation _ -> {}
- case MetadataRecord.SetBarriers _ -> changeImage(new MetadataRecord.SetBarriers(Generations.getFirstIndex(generation), 0));
- case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> changeImage(new MetadataRecord.SetBrokerQuorum(quorum.removeMembers(lostBrokerIds::contains)));
- case MetadataRecord.PutBroker(BrokerState broker) -> convertBroker(broker);
- case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState partition) -> convertPartition(partitionId, partition);
- default -> changeImage(record);
- } }
+    private void convertRecord(MetadataRecord record) {
+        switch (record) {
+            case MetadataRecord.BeginActivation _ -> {}
+            case MetadataRecord.SetBarriers _ ->
+                changeImage(new MetadataRecord.SetBarriers(Generations.getFirstIndex(generation), 0));
+            case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) ->
+                changeImage(new MetadataRecord.SetBrokerQuorum(quorum.removeMembers(lostBrokerIds::contains)));
+            case MetadataRecord.PutBroker(BrokerState broker) -> convertBroker(broker);
+            case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState partition) ->
+                convertPartition(partitionId, partition);
+            default -> changeImage(record);
+        }
+    }
 
- private void convertBroker(BrokerState broker) {
- int brokerId = broker.identity().brokerId();
- BrokerIncarnation identity = convertMember(broker.identity());
- changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, broker.profile(), false, false)));
- records.add(new ControllerRecord.PutEvidence(brokerId, new BrokerEvidence(new BrokerEvidence.Registration(identity.incarnation(), UNKNOWN_ID, 0, UNKNOWN_ID),
- new BrokerEvidence.Losses(0, Map.of()), lostBrokerIds.contains(brokerId), false)));
- }
+    private void convertBroker(BrokerState broker) {
+        int brokerId = broker.identity().brokerId();
+        BrokerIncarnation identity = convertMember(broker.identity());
+        changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, broker.profile(), false, false)));
+        records.add(new ControllerRecord.PutEvidence(
+                brokerId,
+                new BrokerEvidence(
+                        new BrokerEvidence.Registration(identity.incarnation(), UNKNOWN_ID, 0, UNKNOWN_ID),
+                        new BrokerEvidence.Losses(0, Map.of()),
+                        lostBrokerIds.contains(brokerId),
+                        false)));
+    }
 
- /** Target replicas may have been added after this image, and may hold committed records. */
- private void convertPartition(PartitionId partitionId, PartitionState partition) {
- List<Integer> replicas = partition.getCombinedReplicas();
- PartitionState expanded = PartitionTransitions.changeAssignment(partition, replicas, partition.targetReplicas());
- changeImage(new MetadataRecord.PutPartition(partitionId, PartitionTransitions.beginEpoch(expanded, Generations.getFirstEpoch(generation), null,
- partition.isr().stream().map(this::convertMember).toList(), ElectionKind.FENCE, FeatureVersion.V2)));
- if (!partition.targetReplicas().isEmpty()) {
- // A reassignment appends its replicas to the assignment, so the original ones are a prefix.
- int originalCount = replicas.size();
- while (originalCount > PartitionState.MIN_REPLICA_COUNT && partition.targetReplicas().contains(replicas.get(originalCount - 1))) { originalCount--; }
- records.add(new ControllerRecord.PutOriginalReplicas(partitionId, replicas.subList(0, originalCount)));
- } }
+    /** Target replicas may have been added after this image, and may hold committed records. */
+    private void convertPartition(PartitionId partitionId, PartitionState partition) {
+        List<Integer> replicas = partition.getCombinedReplicas();
+        PartitionState expanded =
+                PartitionTransitions.changeAssignment(partition, replicas, partition.targetReplicas());
+        changeImage(new MetadataRecord.PutPartition(
+                partitionId,
+                PartitionTransitions.beginEpoch(
+                        expanded,
+                        Generations.getFirstEpoch(generation),
+                        null,
+                        partition.isr().stream().map(this::convertMember).toList(),
+                        ElectionKind.FENCE,
+                        FeatureVersion.V2)));
+        if (!partition.targetReplicas().isEmpty()) {
+            // A reassignment appends its replicas to the assignment, so the original ones are a prefix.
+            int originalCount = replicas.size();
+            while (originalCount > PartitionState.MIN_REPLICA_COUNT
+                    && partition.targetReplicas().contains(replicas.get(originalCount - 1))) {
+                originalCount--;
+            }
+            records.add(new ControllerRecord.PutOriginalReplicas(partitionId, replicas.subList(0, originalCount)));
+        }
+    }
 
- private BrokerIncarnation convertMember(BrokerIncarnation member) { return new BrokerIncarnation(member.brokerId(), Generations.getRecoveredIncarnation(generation)); }
+    private BrokerIncarnation convertMember(BrokerIncarnation member) {
+        return new BrokerIncarnation(member.brokerId(), Generations.getRecoveredIncarnation(generation));
+    }
 
- private void changeImage(MetadataRecord record) { records.add(new ControllerRecord.ChangeImage(record)); }
+    private void changeImage(MetadataRecord record) {
+        records.add(new ControllerRecord.ChangeImage(record));
+    }
 }

@@ -101,7 +101,8 @@ final class RegistrationHandler {
                     message.sequence(),
                     Objects.requireNonNull(state.getImage().getClusterId()),
                     broker.identity().incarnation(),
-                    state.getImage().getIndex(), state.getEvidence(brokerId).losses().diskIncarnation()));
+                    state.getImage().getIndex(),
+                    state.getEvidence(brokerId).losses().diskIncarnation()));
         });
     }
 

@@ -1,13 +1,18 @@
 package io.epochlog.controller;
 
-import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.controller.protocol.RecoveryMessage;
-import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
 import java.nio.ByteBuffer;
+
 /** R16: tells a recovery that this controller still runs, so that it changes nothing. Confined to the state thread. */
 record RunningControllerResponder(PeerConnection connection) implements PeerListener {
- @Override public void handleMessage(ByteBuffer bytes) { connection.sendMessage(RecoveryMessage.CODEC, new RecoveryMessage.ControllerRunning()); }
+    @Override
+    public void handleMessage(ByteBuffer bytes) {
+        connection.sendMessage(RecoveryMessage.CODEC, new RecoveryMessage.ControllerRunning());
+    }
 
- @Override public void handleClose(CloseReason reason) {}
+    @Override
+    public void handleClose(CloseReason reason) {}
 }

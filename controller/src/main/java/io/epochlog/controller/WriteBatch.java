@@ -1,15 +1,15 @@
 package io.epochlog.controller;
 
-import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +26,13 @@ final class WriteBatch {
     private final List<Runnable> commitCallbacks = new ArrayList<>();
     private final Map<Integer, Integer> electionCounts = new HashMap<>();
     private final long committedBarrier;
-private ControllerState state;
+    private ControllerState state;
     private int inputCount;
 
     WriteBatch(ControllerState committedState) {
-        state = committedState.createCopy(); committedBarrier = getImage().getHistory().lastBarrier(); }
+        state = committedState.createCopy();
+        committedBarrier = getImage().getHistory().lastBarrier();
+    }
 
     ControllerState getState() {
         return state;
@@ -76,12 +78,14 @@ private ControllerState state;
     }
 
     /** R16: marks this entry as one that a recovery must not undo. Call before adding the records concerned. */
- void addBarrier() {
- MetadataHistory history = getImage().getHistory();
- if (getImage().getFeatureVersion() >= FeatureVersion.V2 && history.lastBarrier() == committedBarrier) {
- changeImage(new MetadataRecord.SetBarriers(committedBarrier + 1, history.stableBarrier())); } }
+    void addBarrier() {
+        MetadataHistory history = getImage().getHistory();
+        if (getImage().getFeatureVersion() >= FeatureVersion.V2 && history.lastBarrier() == committedBarrier) {
+            changeImage(new MetadataRecord.SetBarriers(committedBarrier + 1, history.stableBarrier()));
+        }
+    }
 
- /** Runs {@code callback} once everything that this batch read and wrote is known to be committed. */
+    /** Runs {@code callback} once everything that this batch read and wrote is known to be committed. */
     void addCommitCallback(Runnable callback) {
         commitCallbacks.add(callback);
     }

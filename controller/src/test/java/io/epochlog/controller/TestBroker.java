@@ -64,7 +64,8 @@ final class TestBroker implements BrokerDiskStatus {
                 new BrokerProfile(endpoint, endpoint, "", "host" + node.getNodeId()),
                 ControllerClientSettings.DEFAULTS,
                 this);
-        updates.clear(); client.setRecoveryListener(this::registerIncarnation);
+        updates.clear();
+        client.setRecoveryListener(this::registerIncarnation);
         client.addMetadataListener(update -> {
             if (update.image().getIndex() < metadataIndex) {
                 throw new IllegalStateException("index=" + update.image().getIndex() + " is below " + metadataIndex);
@@ -87,7 +88,8 @@ final class TestBroker implements BrokerDiskStatus {
                 });
     }
 
-    void wipeDisk() { node.getDisk().wipe();
+    void wipeDisk() {
+        node.getDisk().wipe();
         directoryId = new UUID(cluster.simulation.getRandom().nextLong(), 0);
         clusterId = null;
         walPosition = new WalPosition(0, 0);
@@ -122,7 +124,8 @@ final class TestBroker implements BrokerDiskStatus {
         TestCluster.listPartitions(client.getImage()).forEach((partitionId, state) -> {
             LogPosition position = positions.getOrDefault(partitionId, LogPosition.EMPTY);
             if (state.leader() == null && state.replicas().contains(brokerId)) {
-                proposals.add(new PartitionProposal.ReportPosition(partitionId, state.epoch(), position, client.isLogLost(partitionId)));
+                proposals.add(new PartitionProposal.ReportPosition(
+                        partitionId, state.epoch(), position, client.isLogLost(partitionId)));
             } else if (getIdentity().equals(state.leader()) && !state.isEpochStarted() && startsEpochs) {
                 LineageEntry start = new LineageEntry(state.epoch(), position.offset(), position.epoch());
                 proposals.add(new PartitionProposal.StartEpoch(

@@ -3,6 +3,7 @@ package io.epochlog.metadata;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+
 /**
  * R16: the brokers whose copies of the metadata form a majority. While the members change, a majority is needed of both
  * the old and the new ones, so that brokers with an old image cannot recover without learning of the new members.
@@ -11,21 +12,31 @@ import java.util.stream.Stream;
  * @param barrier the barrier that ends the change once it is stable
  */
 public record BrokerQuorum(List<Integer> memberIds, List<Integer> previousMemberIds, long barrier) {
- public static final BrokerQuorum EMPTY = new BrokerQuorum(List.of(), List.of(), 0);
+    public static final BrokerQuorum EMPTY = new BrokerQuorum(List.of(), List.of(), 0);
 
- /** Returns true if there are no members. */
- public boolean hasMajority(IntPredicate isCounted) {
- return isMajorityOf(memberIds, isCounted) && isMajorityOf(previousMemberIds, isCounted); }
+    /** Returns true if there are no members. */
+    public boolean hasMajority(IntPredicate isCounted) {
+        return isMajorityOf(memberIds, isCounted) && isMajorityOf(previousMemberIds, isCounted);
+    }
 
- /** Returns the present and the previous members, in ascending order. */
- public List<Integer> listBrokerIds() {
- return Stream.concat(memberIds.stream(), previousMemberIds.stream()).distinct().sorted().toList(); }
+    /** Returns the present and the previous members, in ascending order. */
+    public List<Integer> listBrokerIds() {
+        return Stream.concat(memberIds.stream(), previousMemberIds.stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
 
- /** Removes members at once, which is safe only if their disks take part in no recovery. */
- public BrokerQuorum removeMembers(IntPredicate isLost) {
- return new BrokerQuorum(memberIds.stream().filter(id -> !isLost.test(id)).toList(),
- previousMemberIds.stream().filter(id -> !isLost.test(id)).toList(), barrier); }
+    /** Removes members at once, which is safe only if their disks take part in no recovery. */
+    public BrokerQuorum removeMembers(IntPredicate isLost) {
+        return new BrokerQuorum(
+                memberIds.stream().filter(id -> !isLost.test(id)).toList(),
+                previousMemberIds.stream().filter(id -> !isLost.test(id)).toList(),
+                barrier);
+    }
 
- private static boolean isMajorityOf(List<Integer> brokerIds, IntPredicate isCounted) {
- return brokerIds.isEmpty() || 2 * brokerIds.stream().filter(isCounted::test).count() > brokerIds.size(); }
+    private static boolean isMajorityOf(List<Integer> brokerIds, IntPredicate isCounted) {
+        return brokerIds.isEmpty()
+                || 2 * brokerIds.stream().filter(isCounted::test).count() > brokerIds.size();
+    }
 }

@@ -5,33 +5,48 @@ package io.epochlog.metadata;
  * the new values exceed those that the lost controllers issued, including ones that no surviving node has seen.
  */
 public final class Generations {
- /** Leader epochs have 31 bits. */
- public static final int MAX_GENERATION = 126;
+    /** Leader epochs have 31 bits. */
+    public static final int MAX_GENERATION = 126;
 
- private static final int EPOCH_BITS = 24;
- private static final int INCARNATION_BITS = 32;
- private static final int INDEX_BITS = 40;
- private static final int PRODUCER_ID_BITS = 48;
+    private static final int EPOCH_BITS = 24;
+    private static final int INCARNATION_BITS = 32;
+    private static final int INDEX_BITS = 40;
+    private static final int PRODUCER_ID_BITS = 48;
 
- private Generations() {}
+    private Generations() {}
 
- /** Also applies to Raft terms. */
- public static int getFirstEpoch(int generation) { return generation << EPOCH_BITS; }
+    /** Also applies to Raft terms. */
+    public static int getFirstEpoch(int generation) {
+        return generation << EPOCH_BITS;
+    }
 
- /** Also applies to barriers. */
- public static long getFirstIndex(int generation) { return (long) generation << INDEX_BITS; }
+    /** Also applies to barriers. */
+    public static long getFirstIndex(int generation) {
+        return (long) generation << INDEX_BITS;
+    }
 
- public static long getFirstProducerId(int generation) { return (long) generation << PRODUCER_ID_BITS; }
+    public static long getFirstProducerId(int generation) {
+        return (long) generation << PRODUCER_ID_BITS;
+    }
 
- /** Returns the incarnation of every broker and ISR member in a recovered image. No process ever has it. */
- public static long getRecoveredIncarnation(int generation) { return (long) generation << INCARNATION_BITS; }
+    /** Returns the incarnation of every broker and ISR member in a recovered image. No process ever has it. */
+    public static long getRecoveredIncarnation(int generation) {
+        return (long) generation << INCARNATION_BITS;
+    }
 
- public static boolean isRecoveredIncarnation(long incarnation) {
- return incarnation > 0 && incarnation == getRecoveredIncarnation(extractFromIncarnation(incarnation)); }
+    public static boolean isRecoveredIncarnation(long incarnation) {
+        return incarnation > 0 && incarnation == getRecoveredIncarnation(extractFromIncarnation(incarnation));
+    }
 
- public static int extractFromEpoch(int epoch) { return epoch >> EPOCH_BITS; }
+    public static int extractFromEpoch(int epoch) {
+        return epoch >> EPOCH_BITS;
+    }
 
- public static int extractFromIncarnation(long incarnation) { return (int) (incarnation >> INCARNATION_BITS); }
+    public static int extractFromIncarnation(long incarnation) {
+        return (int) (incarnation >> INCARNATION_BITS);
+    }
 
- public static int extractFromIndex(long index) { return (int) (index >> INDEX_BITS); }
+    public static int extractFromIndex(long index) {
+        return (int) (index >> INDEX_BITS);
+    }
 }

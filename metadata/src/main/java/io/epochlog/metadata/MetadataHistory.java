@@ -2,6 +2,7 @@ package io.epochlog.metadata;
 
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * R16: which images an image descends from, and how much of it a majority of brokers has persisted.
  *
@@ -11,42 +12,61 @@ import java.util.stream.Stream;
  * @param activations the latest activations of controllers in this generation, oldest first. One activation writes each
  *     index at most once, so its random ID and an index identify an image, also after controllers were restored.
  */
-public record MetadataHistory(List<MetadataRecord.BeginActivation> activations, BrokerQuorum quorum, long lastBarrier, long stableBarrier) {
- static final MetadataHistory EMPTY = new MetadataHistory(List.of(), BrokerQuorum.EMPTY, 0, 0);
- static final int MAX_ACTIVATION_COUNT = 4_096;
+public record MetadataHistory(
+        List<MetadataRecord.BeginActivation> activations, BrokerQuorum quorum, long lastBarrier, long stableBarrier) {
+    static final MetadataHistory EMPTY = new MetadataHistory(List.of(), BrokerQuorum.EMPTY, 0, 0);
+    static final int MAX_ACTIVATION_COUNT = 4_096;
 
- /** Returns 0 before the first recorded activation. */
- public long getActivationId() { return activations.isEmpty() ? 0 : activations.getLast().activationId(); }
+    /** Returns 0 before the first recorded activation. */
+    public long getActivationId() {
+        return activations.isEmpty() ? 0 : activations.getLast().activationId();
+    }
 
- public boolean isStable() { return stableBarrier >= lastBarrier; }
+    public boolean isStable() {
+        return stableBarrier >= lastBarrier;
+    }
 
- /** Returns whether a majority has persisted an image of the current generation. */
- public boolean isGenerationStable() { return Generations.extractFromIndex(stableBarrier) == Generations.extractFromIndex(lastBarrier); }
+    /** Returns whether a majority has persisted an image of the current generation. */
+    public boolean isGenerationStable() {
+        return Generations.extractFromIndex(stableBarrier) == Generations.extractFromIndex(lastBarrier);
+    }
 
- /** Returns whether this history, which ends at {@code lastIndex}, passes through an image. */
- boolean containsImage(long lastIndex, long activationId, long index) {
- long endIndex = lastIndex;
- for (MetadataRecord.BeginActivation activation : activations.reversed()) {
- if (activation.activationId() == activationId) { return index <= endIndex; }
- endIndex = activation.previousIndex();
- }
- // An image older than every retained activation cannot be checked, and must not halt the cluster.
- return index <= endIndex && (activationId == 0 || activations.size() == MAX_ACTIVATION_COUNT);
- }
+    /** Returns whether this history, which ends at {@code lastIndex}, passes through an image. */
+    boolean containsImage(long lastIndex, long activationId, long index) {
+        long endIndex = lastIndex;
+        for (MetadataRecord.BeginActivation activation : activations.reversed()) {
+            if (activation.activationId() == activationId) {
+                return index <= endIndex;
+            }
+            endIndex = activation.previousIndex();
+        }
+        // An image older than every retained activation cannot be checked, and must not halt the cluster.
+        return index <= endIndex && (activationId == 0 || activations.size() == MAX_ACTIVATION_COUNT);
+    }
 
- MetadataHistory addActivation(MetadataRecord.BeginActivation activation) {
- return new MetadataHistory(Stream.concat(activations.stream(), Stream.of(activation))
- .skip(activations.size() < MAX_ACTIVATION_COUNT ? 0 : 1).toList(), quorum, lastBarrier, stableBarrier); }
+    MetadataHistory addActivation(MetadataRecord.BeginActivation activation) {
+        return new MetadataHistory(
+                Stream.concat(activations.stream(), Stream.of(activation))
+                        .skip(activations.size() < MAX_ACTIVATION_COUNT ? 0 : 1)
+                        .toList(),
+                quorum,
+                lastBarrier,
+                stableBarrier);
+    }
 
- MetadataHistory withQuorum(BrokerQuorum newQuorum) { return new MetadataHistory(activations, newQuorum, lastBarrier, stableBarrier); }
+    MetadataHistory withQuorum(BrokerQuorum newQuorum) {
+        return new MetadataHistory(activations, newQuorum, lastBarrier, stableBarrier);
+    }
 
- MetadataHistory withBarriers(MetadataRecord.SetBarriers barriers) {
- return new MetadataHistory(activations, quorum, barriers.lastBarrier(), barriers.stableBarrier()); }
+    MetadataHistory withBarriers(MetadataRecord.SetBarriers barriers) {
+        return new MetadataHistory(activations, quorum, barriers.lastBarrier(), barriers.stableBarrier());
+    }
 
- void addRecords(List<MetadataRecord> records) {
- if (!equals(EMPTY)) {
- records.addAll(activations);
- records.add(new MetadataRecord.SetBrokerQuorum(quorum));
- records.add(new MetadataRecord.SetBarriers(lastBarrier, stableBarrier));
- } }
+    void addRecords(List<MetadataRecord> records) {
+        if (!equals(EMPTY)) {
+            records.addAll(activations);
+            records.add(new MetadataRecord.SetBrokerQuorum(quorum));
+            records.add(new MetadataRecord.SetBarriers(lastBarrier, stableBarrier));
+        }
+    }
 }

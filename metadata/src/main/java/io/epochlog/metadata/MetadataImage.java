@@ -27,7 +27,8 @@ public final class MetadataImage {
             TreePSet.empty(),
             SecurityImage.EMPTY,
             DEFAULT_REASSIGNMENT_THROTTLE,
-            FeatureVersion.V1, MetadataHistory.EMPTY);
+            FeatureVersion.V1,
+            MetadataHistory.EMPTY);
 
     private final long index;
     private final @Nullable UUID clusterId;
@@ -38,7 +39,7 @@ public final class MetadataImage {
     private final SecurityImage security;
     private final long reassignmentThrottle;
     private final int featureVersion;
- private final MetadataHistory history;
+    private final MetadataHistory history;
 
     private MetadataImage(
             long index,
@@ -49,7 +50,8 @@ public final class MetadataImage {
             PSortedSet<UUID> deletedTopicIds,
             SecurityImage security,
             long reassignmentThrottle,
-            int featureVersion, MetadataHistory history) {
+            int featureVersion,
+            MetadataHistory history) {
         this.index = index;
         this.clusterId = clusterId;
         this.brokers = brokers;
@@ -58,7 +60,8 @@ public final class MetadataImage {
         this.deletedTopicIds = deletedTopicIds;
         this.security = security;
         this.reassignmentThrottle = reassignmentThrottle;
-        this.featureVersion = featureVersion; this.history = history;
+        this.featureVersion = featureVersion;
+        this.history = history;
     }
 
     public long getIndex() {
@@ -74,18 +77,26 @@ public final class MetadataImage {
         return featureVersion;
     }
 
-    public MetadataHistory getHistory() { return history; }
+    public MetadataHistory getHistory() {
+        return history;
+    }
 
- /** Returns 0 unless the metadata was recovered from the brokers. */
- public int getGeneration() { return Generations.extractFromIndex(index); }
+    /** Returns 0 unless the metadata was recovered from the brokers. */
+    public int getGeneration() {
+        return Generations.extractFromIndex(index);
+    }
 
- /** R16: returns whether this image equals or continues another. A generation continues every earlier one. */
- public boolean descendsFrom(long activationId, long imageIndex) {
- return Generations.extractFromIndex(imageIndex) < getGeneration() || history.containsImage(index, activationId, imageIndex); }
+    /** R16: returns whether this image equals or continues another. A generation continues every earlier one. */
+    public boolean descendsFrom(long activationId, long imageIndex) {
+        return Generations.extractFromIndex(imageIndex) < getGeneration()
+                || history.containsImage(index, activationId, imageIndex);
+    }
 
- public boolean descendsFrom(MetadataImage other) { return descendsFrom(other.history.getActivationId(), other.index); }
+    public boolean descendsFrom(MetadataImage other) {
+        return descendsFrom(other.history.getActivationId(), other.index);
+    }
 
- public SecurityImage getSecurity() {
+    public SecurityImage getSecurity() {
         return security;
     }
 
@@ -143,14 +154,15 @@ public final class MetadataImage {
         PSortedSet<UUID> newDeletedIds = deletedTopicIds;
         SecurityImage newSecurity = security;
         long newThrottle = reassignmentThrottle;
-        int newFeatureVersion = featureVersion; MetadataHistory newHistory = history;
+        int newFeatureVersion = featureVersion;
+        MetadataHistory newHistory = history;
         for (MetadataRecord record : records) {
             switch (record) {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
                 case MetadataRecord.SetFeatureVersion(int version) -> newFeatureVersion = version;
- case MetadataRecord.BeginActivation activation -> newHistory = newHistory.addActivation(activation);
- case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
- case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
+                case MetadataRecord.BeginActivation activation -> newHistory = newHistory.addActivation(activation);
+                case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
+                case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
                 case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
                 case MetadataRecord.PutBroker(BrokerState broker) ->
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
@@ -188,7 +200,8 @@ public final class MetadataImage {
                 newDeletedIds,
                 newSecurity,
                 newThrottle,
-                newFeatureVersion, newHistory);
+                newFeatureVersion,
+                newHistory);
     }
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
@@ -204,7 +217,7 @@ public final class MetadataImage {
             records.add(new MetadataRecord.SetReassignmentThrottle(reassignmentThrottle));
         }
         history.addRecords(records);
-brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
+        brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         security.addRecords(records);
         deletedTopicIds.forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
         return new ImageRecordList(records, List.copyOf(topics.values()));

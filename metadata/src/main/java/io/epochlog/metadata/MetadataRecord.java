@@ -47,11 +47,16 @@ public sealed interface MetadataRecord {
     @Since(2)
     record SetFeatureVersion(int featureVersion) implements MetadataRecord {}
 
+    /** The first change by a newly active controller, after the image at {@code previousIndex}. See {@link MetadataHistory}. */
+    @WireTag(100)
+    @Since(2)
+    record BeginActivation(long activationId, long previousIndex) implements MetadataRecord {}
 
- /** The first change by a newly active controller, after the image at {@code previousIndex}. See {@link MetadataHistory}. */
- @WireTag(100) @Since(2) record BeginActivation(long activationId, long previousIndex) implements MetadataRecord {}
+    @WireTag(101)
+    @Since(2)
+    record SetBrokerQuorum(BrokerQuorum quorum) implements MetadataRecord {}
 
- @WireTag(101) @Since(2) record SetBrokerQuorum(BrokerQuorum quorum) implements MetadataRecord {}
-
- @WireTag(102) @Since(2) record SetBarriers(long lastBarrier, long stableBarrier) implements MetadataRecord {}
+    @WireTag(102)
+    @Since(2)
+    record SetBarriers(long lastBarrier, long stableBarrier) implements MetadataRecord {}
 }

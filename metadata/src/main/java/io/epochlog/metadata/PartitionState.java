@@ -56,13 +56,17 @@ public record PartitionState(
         return recordEpoch < Math.max(lastForcedEpoch, lastRecoveryEpoch);
     }
 
-    
     /** R16: returns whether the ISR dates from a recovered image, and so may not be the one that last committed. */
- public boolean hasRecoveredMember() {
- for (BrokerIncarnation member : isr) { if (Generations.isRecoveredIncarnation(member.incarnation())) { return true; } }
- return false; }
+    public boolean hasRecoveredMember() {
+        for (BrokerIncarnation member : isr) {
+            if (Generations.isRecoveredIncarnation(member.incarnation())) {
+                return true;
+            }
+        }
+        return false;
+    }
 
- public boolean isEpochStarted() {
+    public boolean isEpochStarted() {
         return lastStart != null && lastStart.epoch() == epoch;
     }
 

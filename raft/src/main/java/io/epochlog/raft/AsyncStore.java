@@ -1,6 +1,5 @@
 package io.epochlog.raft;
 
-import java.util.function.LongConsumer;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -35,7 +35,8 @@ final class AsyncStore implements RaftStore {
     private final Metrics.Histogram syncDuration;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private List<DiskAction> nextBatch = new ArrayList<>();
-    private LongConsumer compactionListener = _ -> {}; private long queuedWriteCount;
+    private LongConsumer compactionListener = _ -> {};
+    private long queuedWriteCount;
     private long durableWriteCount;
     private int pendingInstallCount;
     private boolean batchInProgress;
@@ -66,9 +67,11 @@ final class AsyncStore implements RaftStore {
     }
 
     /** {@code listener} runs just before MicroRaft drops the entries through an index from memory. */
- void setCompactionListener(LongConsumer listener) { compactionListener = listener; }
+    void setCompactionListener(LongConsumer listener) {
+        compactionListener = listener;
+    }
 
-boolean hasPendingWrites() {
+    boolean hasPendingWrites() {
         return durableWriteCount < queuedWriteCount;
     }
 
@@ -135,7 +138,9 @@ boolean hasPendingWrites() {
     public void deleteSnapshotChunks(long index, int chunkCount) {}
 
     @Override
-    public void truncateLogEntriesUntil(long index) { compactionListener.accept(index);}
+    public void truncateLogEntriesUntil(long index) {
+        compactionListener.accept(index);
+    }
 
     // Every batch ends with a sync.
     @Override

@@ -78,7 +78,10 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
                 .setClock(clock)
                 .setRandom(new Random(context.runtime().random().nextLong()))
                 .build();
-        context.store().setCompactionListener(index -> RingBufferShortcut.skipToIndex(getState().log(), index)); elections = new ElectionPolicy(context, node, clock, this::runTask);
+        context.store()
+                .setCompactionListener(
+                        index -> RingBufferShortcut.skipToIndex(getState().log(), index));
+        elections = new ElectionPolicy(context, node, clock, this::runTask);
     }
 
     private static RaftConfig createRaftConfig(RaftSettings settings, int recoveredEntryCount) {

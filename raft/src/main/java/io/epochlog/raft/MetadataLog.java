@@ -52,8 +52,8 @@ public interface MetadataLog {
 
         void handleDeactivation();
 
- /** The entry just applied was appended after this process started, so it is not one from a restored disk. */
- default void handleNewEntry() {}
+        /** The entry just applied was appended after this process started, so it is not one from a restored disk. */
+        default void handleNewEntry() {}
 
         /** Returns the cluster ID in the applied state, or null if it has none yet. It never changes once set. */
         default @Nullable UUID getClusterId() {

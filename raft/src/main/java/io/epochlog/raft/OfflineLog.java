@@ -1,38 +1,45 @@
 package io.epochlog.raft;
 
-import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.disk.Disk;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.nio.ByteBuffer;
+import io.epochlog.runtime.network.Endpoint;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /** The log of a controller that is not running. Every method blocks. The caller holds the directory's lock. */
 public final class OfflineLog {
- private final Disk disk;
- private final LogFile logFile;
- private final RecoveredState state;
+    private final Disk disk;
+    private final LogFile logFile;
+    private final RecoveredState state;
 
- public OfflineLog(Disk disk, int nodeId, Map<Integer, Endpoint> voters) throws IOException {
- this.disk = disk;
- logFile = new LogFile(disk, new QuorumConfig(nodeId, new TreeMap<>(voters), RaftSettings.DEFAULTS));
- state = logFile.recoverState();
- }
+    public OfflineLog(Disk disk, int nodeId, Map<Integer, Endpoint> voters) throws IOException {
+        this.disk = disk;
+        logFile = new LogFile(disk, new QuorumConfig(nodeId, new TreeMap<>(voters), RaftSettings.DEFAULTS));
+        state = logFile.recoverState();
+    }
 
- /** Returns an empty buffer if there is no snapshot. */
- public ByteBuffer getSnapshot() { return state.snapshot().bytes().slice(); }
+    /** Returns an empty buffer if there is no snapshot. */
+    public ByteBuffer getSnapshot() {
+        return state.snapshot().bytes().slice();
+    }
 
- /** Returns the entries after the snapshot by index, committed or not. */
- public NavigableMap<Long, ByteBuffer> listEntries() {
- NavigableMap<Long, ByteBuffer> entries = new TreeMap<>();
- for (FileRecord.Entry entry : state.entries()) { if (entry.payload() != null) { entries.put(entry.position().index(), entry.payload().slice()); } }
- return entries;
- }
+    /** Returns the entries after the snapshot by index, committed or not. */
+    public NavigableMap<Long, ByteBuffer> listEntries() {
+        NavigableMap<Long, ByteBuffer> entries = new TreeMap<>();
+        for (FileRecord.Entry entry : state.entries()) {
+            if (entry.payload() != null) {
+                entries.put(entry.position().index(), entry.payload().slice());
+            }
+        }
+        return entries;
+    }
 
- /** Atomically replaces the log with a snapshot at a higher term and index, which the other voters then install. */
- public void installSnapshot(int term, long index, ByteBuffer snapshot) throws IOException {
- LogPosition position = new LogPosition(term, index);
- SnapshotFile.writeSnapshot(disk, new Snapshot(position, snapshot));
- logFile.compactLog(position);
- }
+    /** Atomically replaces the log with a snapshot at a higher term and index, which the other voters then install. */
+    public void installSnapshot(int term, long index, ByteBuffer snapshot) throws IOException {
+        LogPosition position = new LogPosition(term, index);
+        SnapshotFile.writeSnapshot(disk, new Snapshot(position, snapshot));
+        logFile.compactLog(position);
+    }
 }

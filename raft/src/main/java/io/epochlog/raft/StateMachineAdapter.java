@@ -77,7 +77,10 @@ final class StateMachineAdapter implements StateMachine {
         int entryTerm = state.log().getLogEntry(commitIndex).getTerm();
         if (operation instanceof ByteBuffer payload) {
             bytesSinceSnapshot += payload.remaining();
-            events.add(() -> listener.applyEntry(commitIndex, payload.slice())); if (entryTerm >= fenceTerm) { events.add(listener::handleNewEntry); }
+            events.add(() -> listener.applyEntry(commitIndex, payload.slice()));
+            if (entryTerm >= fenceTerm) {
+                events.add(listener::handleNewEntry);
+            }
         } else if (state.role() == RaftRole.LEADER && entryTerm == state.term() && queuedActiveTerm == INACTIVE) {
             queuedActiveTerm = entryTerm;
             events.add(() -> activateListener(entryTerm));

@@ -1,10 +1,10 @@
 package io.epochlog.replication;
 
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Generations;
-import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.storage.PartitionLog;
@@ -20,8 +20,8 @@ final class DivergenceLookup {
     private final ReplicationContext context;
     private final PartitionLog log;
     private final Consumer<@Nullable LogPosition> callback;
- /** Below this epoch, one without a lineage may have held records that a forced election removed. */
- private int lostLineageEpoch;
+    /** Below this epoch, one without a lineage may have held records that a forced election removed. */
+    private int lostLineageEpoch;
 
     /** {@code callback} gets the end of the common prefix, with epoch -1 if there is none, or null if no controller answers. */
     DivergenceLookup(ReplicationContext context, PartitionLog log, Consumer<@Nullable LogPosition> callback) {
@@ -31,13 +31,15 @@ final class DivergenceLookup {
     }
 
     /** R16: after a recovery, the controller knows only the epochs that some broker's log still held. */
- void startForConsumer(int epoch) {
- MetadataImage image = context.controller().getImage();
- PartitionState state = image.findPartition(log.getPartitionId());
- lostLineageEpoch = state == null ? 0 : Math.min(state.lastForcedEpoch(), Generations.getFirstEpoch(image.getGeneration()));
- start(epoch); }
+    void startForConsumer(int epoch) {
+        MetadataImage image = context.controller().getImage();
+        PartitionState state = image.findPartition(log.getPartitionId());
+        lostLineageEpoch =
+                state == null ? 0 : Math.min(state.lastForcedEpoch(), Generations.getFirstEpoch(image.getGeneration()));
+        start(epoch);
+    }
 
- void start(int epoch) {
+    void start(int epoch) {
         LogPosition epochEnd = findEpochEnd(epoch);
         if (epochEnd.epoch() == epoch) {
             callback.accept(epochEnd);
@@ -59,7 +61,11 @@ final class DivergenceLookup {
     }
 
     private void searchLineage(int epoch, List<LineageEntry> entries) {
-        if (epoch >= 0 && epoch < lostLineageEpoch && entries.isEmpty()) { callback.accept(new LogPosition(epoch, log.getLogStartOffset())); return; } if (entries.isEmpty()) {
+        if (epoch >= 0 && epoch < lostLineageEpoch && entries.isEmpty()) {
+            callback.accept(new LogPosition(epoch, log.getLogStartOffset()));
+            return;
+        }
+        if (entries.isEmpty()) {
             // The epoch never started, so no record carries it: it only bounds the consumer's true epoch.
             callback.accept(findEpochEnd(epoch));
             return;

@@ -63,7 +63,8 @@ final class Leader implements Role, PartitionLeader {
         epoch = state.epoch();
         isr = new InSyncSet(context, log, state);
         appends = new AppendQueue(leaderSet, this);
-        logStartBarrier = log.getLogEndOffset(); minLogStartOffset = state.minLogStartOffset();
+        logStartBarrier = log.getLogEndOffset();
+        minLogStartOffset = state.minLogStartOffset();
         nextEpochRequestMs = context.clock().getActiveMs() + EPOCH_REQUEST_INTERVAL_MS;
         log.setDurabilityListener(this::advanceHighWatermark);
     }
@@ -201,8 +202,11 @@ final class Leader implements Role, PartitionLeader {
                                 PartitionState.MIN_REPLICA_COUNT,
                                 state.replicas().size());
         gaps = state.getGaps();
-        if (state.minLogStartOffset() > minLogStartOffset) { context.controller().awaitStableMetadata(() -> raiseMinLogStart(state.minLogStartOffset())); }
- else { minLogStartOffset = state.minLogStartOffset(); }
+        if (state.minLogStartOffset() > minLogStartOffset) {
+            context.controller().awaitStableMetadata(() -> raiseMinLogStart(state.minLogStartOffset()));
+        } else {
+            minLogStartOffset = state.minLogStartOffset();
+        }
         removeDeletedRecords();
         isr.applyState(state);
         if (!started && state.isEpochStarted()) {
@@ -381,9 +385,12 @@ final class Leader implements Role, PartitionLeader {
         advanceLogStart(Math.min(minLogStartOffset, log.getHighWatermark()));
     }
 
-    private void raiseMinLogStart(long offset) { minLogStartOffset = Math.max(minLogStartOffset, offset); removeDeletedRecords(); }
+    private void raiseMinLogStart(long offset) {
+        minLogStartOffset = Math.max(minLogStartOffset, offset);
+        removeDeletedRecords();
+    }
 
- private void advanceHighWatermark() {
+    private void advanceHighWatermark() {
         long commitOffset = ended ? -1 : isr.computeCommitOffset();
         if (commitOffset < 0 || (epochCommitted && commitOffset <= log.getHighWatermark())) {
             return;

@@ -41,8 +41,10 @@ final class LineageTruncation implements Role {
      */
     static boolean isRequiredToLead(PartitionLog log, PartitionState state) {
         int lastEpoch = log.getEpochHistory().getLastEpoch();
- // R16: a recovered image can predate the log's last epoch, which is then the last one known to have started.
- return state.lastStart() != null && lastEpoch < state.lastForcedEpoch() && lastEpoch <= state.lastStart().epoch();
+        // R16: a recovered image can predate the log's last epoch, which is then the last one known to have started.
+        return state.lastStart() != null
+                && lastEpoch < state.lastForcedEpoch()
+                && lastEpoch <= state.lastStart().epoch();
     }
 
     /** Returns whether {@code log} can hold the only copy of records that an election removed. */

@@ -31,8 +31,11 @@ final class RecoveryCandidate implements Role {
     private void reportPosition() {
         if (!closed) {
             context.proposals()
-                    .submitProposal(
-                            new PartitionProposal.ReportPosition(log.getPartitionId(), epoch, log.getEndPosition(), context.controller().isLogLost(log.getPartitionId())));
+                    .submitProposal(new PartitionProposal.ReportPosition(
+                            log.getPartitionId(),
+                            epoch,
+                            log.getEndPosition(),
+                            context.controller().isLogLost(log.getPartitionId())));
         }
     }
 }

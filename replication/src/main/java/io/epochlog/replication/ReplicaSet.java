@@ -197,19 +197,22 @@ final class ReplicaSet {
     }
 
     /** R16: a recovery could undo the removal and then count this log as intact, so it stays until the removal is stable. */
- private void deleteReplica(PartitionId partitionId, int knownEpoch) {
- Replica replica = replicas.get(partitionId);
- if (replica != null) { replica.closeRole(knownEpoch); }
- context.controller().awaitStableMetadata(() -> deleteLogIfUnused(partitionId));
- }
+    private void deleteReplica(PartitionId partitionId, int knownEpoch) {
+        Replica replica = replicas.get(partitionId);
+        if (replica != null) {
+            replica.closeRole(knownEpoch);
+        }
+        context.controller().awaitStableMetadata(() -> deleteLogIfUnused(partitionId));
+    }
 
- private void deleteLogIfUnused(PartitionId partitionId) {
- PartitionState state = context.controller().getImage().findPartition(partitionId);
- Replica replica = replicas.get(partitionId);
- if (!closed && (state == null || !isAssignedHere(state)) && (replica == null || replica.getRole() == null)) {
- replicas.remove(partitionId);
- context.store().deleteLog(partitionId);
- } }
+    private void deleteLogIfUnused(PartitionId partitionId) {
+        PartitionState state = context.controller().getImage().findPartition(partitionId);
+        Replica replica = replicas.get(partitionId);
+        if (!closed && (state == null || !isAssignedHere(state)) && (replica == null || replica.getRole() == null)) {
+            replicas.remove(partitionId);
+            context.store().deleteLog(partitionId);
+        }
+    }
 
     private boolean isAssignedHere(PartitionState state) {
         return state.replicas().contains(context.identity().brokerId());

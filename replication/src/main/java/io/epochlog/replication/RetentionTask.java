@@ -40,14 +40,20 @@ final class RetentionTask {
         if (!expiries.isEmpty()) {
             confirming = true;
             // R16: the settings may be a change that a recovery could still undo.
- context.controller().awaitStableMetadata(() -> confirmExpiries(expiries));
+            context.controller().awaitStableMetadata(() -> confirmExpiries(expiries));
         }
     }
 
     private void confirmExpiries(List<Expiry> expiries) {
- refresher.refreshMetadata(confirmed -> { confirming = false; if (confirmed) { expiries.forEach(RetentionTask::applyExpiry); } }); }
+        refresher.refreshMetadata(confirmed -> {
+            confirming = false;
+            if (confirmed) {
+                expiries.forEach(RetentionTask::applyExpiry);
+            }
+        });
+    }
 
- private List<Expiry> listDueExpiries() {
+    private List<Expiry> listDueExpiries() {
         OptionalLong nowMs = context.medianClock().findExpiryTimeMs();
         List<Expiry> expiries = new ArrayList<>();
         for (Leader leader : leaders) {

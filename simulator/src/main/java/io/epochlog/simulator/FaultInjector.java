@@ -32,7 +32,7 @@ final class FaultInjector {
     private final Topic topic;
     private final OperatorActions operator;
     private final DeletionFaults deletionFaults;
-private final RestoreOperator restoreOperator;
+    private final RestoreOperator restoreOperator;
     private final List<FaultKind> kinds;
     private final int meanGapMs;
     private final Map<Integer, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
@@ -42,7 +42,14 @@ private final RestoreOperator restoreOperator;
     private boolean latentDamage;
     private boolean active = true;
 
-    FaultInjector(SimulatedCluster cluster, Topic topic, List<FaultKind> kinds, ReplicaChecker checker, RestoreOperator restoreOperator) { this.restoreOperator = restoreOperator; restoreOperator.backUpControllers();
+    FaultInjector(
+            SimulatedCluster cluster,
+            Topic topic,
+            List<FaultKind> kinds,
+            ReplicaChecker checker,
+            RestoreOperator restoreOperator) {
+        this.restoreOperator = restoreOperator;
+        restoreOperator.backUpControllers();
         operator = new OperatorActions(cluster, topic, checker);
         deletionFaults = new DeletionFaults(cluster, topic, checker.getDeletionChecker());
         this.cluster = cluster;
@@ -64,7 +71,8 @@ private final RestoreOperator restoreOperator;
             initialSequenceMs = 2_000;
             scheduleFault(initialSequenceMs, this::scheduleNextFault);
         } else if (kinds.containsAll(List.of(FaultKind.EMPTIED_DISK, FaultKind.MASS_POWER_LOSS))
-                && sequences.isEmpty() && !kinds.contains(FaultKind.CONTROLLER_RESTORE)
+                && sequences.isEmpty()
+                && !kinds.contains(FaultKind.CONTROLLER_RESTORE)
                 && cluster.isHealthy()) {
             emptyTwoDisks();
             initialSequenceMs = SURVIVOR_ISOLATION_MS;
@@ -84,7 +92,7 @@ private final RestoreOperator restoreOperator;
         active = false;
         operator.restoreThrottle();
         network.clearCorruptionRates();
-restoreOperator.recordFaultsEnd();
+        restoreOperator.recordFaultsEnd();
         network.unblockAllLinks();
         resetDelay();
         for (int nodeId : cluster.listNodeIds()) {
@@ -163,7 +171,7 @@ restoreOperator.recordFaultsEnd();
             case DRAIN -> operator.changeDraining();
             case THROTTLE_CHANGE -> operator.changeThrottle();
             case RECORD_DELETION -> operator.deleteRecords(pickPartitionId());
-case CONTROLLER_RESTORE -> restoreOperator.injectFault();
+            case CONTROLLER_RESTORE -> restoreOperator.injectFault();
             case TOPIC_CHANGE -> operator.changeTopics();
             case FORCED_ELECTION -> new ForcedElectionFault(cluster, operator, pickPartitionId(), () -> active).start();
         }

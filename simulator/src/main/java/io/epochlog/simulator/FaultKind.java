@@ -39,8 +39,8 @@ enum FaultKind {
     RECORD_DELETION,
     /** Adds partitions, or deletes and recreates a second topic. */
     TOPIC_CHANGE,
- /** Restores all controllers from a backup, or empties them, and recovers the metadata from the brokers. */
- CONTROLLER_RESTORE,
+    /** Restores all controllers from a backup, or empties them, and recovers the metadata from the brokers. */
+    CONTROLLER_RESTORE,
     /** Stops both members of an ISR and forces the election of the replica that is behind. This loses data. */
     FORCED_ELECTION
 }

@@ -1,5 +1,6 @@
 package io.epochlog.simulator;
 
+import io.epochlog.controller.client.RegistrationException;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerReply;
@@ -90,7 +91,7 @@ final class ForcedElectionFault {
             if (random.nextBoolean()) {
                 sendRequest(survivorId, new ControllerRequest.Reassign(partitionId, remainingIds));
             } else {
-                failedIds.forEach(id -> sendRequest(survivorId, new ControllerRequest.Decommission(id)));
+                failedIds.forEach(id -> decommissionBroker(survivorId, id));
             }
             isolateUntilReplaced(failedIds, simulation.getNowMs() + MAX_ABSENCE_MS);
         } else if (random.nextInt(3) == 0) {
@@ -100,6 +101,15 @@ final class ForcedElectionFault {
             failedIds.forEach(cluster::startNode);
             scheduleStep(random.nextInt(1_000), () -> requestElection(replicas, secondSurvivorId, ATTEMPT_COUNT));
         }
+    }
+
+    /** If it returns and then times out, it is removed while it still runs, and exits when it learns of that. */
+    private void decommissionBroker(int senderId, int brokerId) {
+        simulation
+                .getNode(brokerId)
+                .expectExit(failure -> failure instanceof RegistrationException
+                        && String.valueOf(failure.getMessage()).endsWith("was decommissioned"));
+        sendRequest(senderId, new ControllerRequest.Decommission(brokerId));
     }
 
     private void isolateUntilReplaced(List<Integer> failedIds, long deadlineMs) {

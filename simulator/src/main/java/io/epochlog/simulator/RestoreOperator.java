@@ -1,130 +1,182 @@
 package io.epochlog.simulator;
 
-import java.util.Map;
+import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.metadata.BrokerQuorum;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.List;
-import io.epochlog.testkit.Simulation;
-import io.epochlog.metadata.MetadataImage;
 import io.epochlog.testkit.SimulatedDisk;
-import java.util.concurrent.CompletableFuture;
+import io.epochlog.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
-import io.epochlog.metadata.ScramVerifier;
-import io.epochlog.metadata.BrokerQuorum;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import io.epochlog.controller.recovery.ClusterRecovery;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * R16: an operator who backs up all controllers, restores or loses them, and runs {@code cluster recover} when they ask
  * for it. Other faults continue meanwhile, and also interrupt the command.
  */
 final class RestoreOperator {
- private static final long POLL_INTERVAL_MS = 150;
- private static final long QUERY_TIMEOUT_MS = 400;
- /** Longer than brokers take to confirm controllers once the faults have ended. */
- private static final long CONFIRMATION_TIMEOUT_MS = 5_000;
+    private static final long POLL_INTERVAL_MS = 150;
+    private static final long QUERY_TIMEOUT_MS = 400;
+    /** Longer than brokers take to confirm controllers once the faults have ended. */
+    private static final long CONFIRMATION_TIMEOUT_MS = 5_000;
 
- private final SimulatedCluster cluster;
- private final Simulation simulation;
- private final RandomGenerator random;
- private final Set<Long> producerIds;
- private final List<Backup> backups = new ArrayList<>();
- private final Set<String> acknowledgedUserNames = new TreeSet<>();
- private @Nullable CompletableFuture<ClusterRecovery.Result> attempt;
- private int recoveringId;
- private boolean restored;
- private long faultsEndMs = Long.MAX_VALUE;
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final Set<Long> producerIds;
+    private final List<Backup> backups = new ArrayList<>();
+    private final Set<String> acknowledgedUserNames = new TreeSet<>();
+    private @Nullable CompletableFuture<ClusterRecovery.Result> attempt;
+    private int recoveringId;
+    private boolean restored;
+    private long faultsEndMs = Long.MAX_VALUE;
 
- /** {@code producerIds} are those allocated so far, shared with the producers. */
- RestoreOperator(SimulatedCluster cluster, Set<Long> producerIds) {
- this.cluster = cluster;
- this.producerIds = producerIds;
- simulation = cluster.getSimulation();
- random = simulation.getRandom();
- simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
- }
+    /** {@code producerIds} are those allocated so far, shared with the producers. */
+    RestoreOperator(SimulatedCluster cluster, Set<Long> producerIds) {
+        this.cluster = cluster;
+        this.producerIds = producerIds;
+        simulation = cluster.getSimulation();
+        random = simulation.getRandom();
+        simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
+    }
 
- /** Takes the backup that precedes every topic and producer ID. */
- void backUpNewCluster() { if (simulation.tryRunUntil(this::isQuorumComplete, 500)) { backUpControllers(); } }
+    /** Takes the backup that precedes every topic and producer ID. */
+    void backUpNewCluster() {
+        if (simulation.tryRunUntil(this::isQuorumComplete, 500)) {
+            backUpControllers();
+        }
+    }
 
- void backUpControllers() {
- if (isQuorumComplete()) {
- // The disks can hold one entry that no controller has applied yet.
- backups.add(new Backup(cluster.getImage().getHistory().lastBarrier() + 1, cluster.backUpControllers())); } }
+    void backUpControllers() {
+        if (isQuorumComplete()) {
+            // The disks can hold one entry that no controller has applied yet.
+            backups.add(new Backup(cluster.getImage().getHistory().lastBarrier() + 1, cluster.backUpControllers()));
+        }
+    }
 
- void injectFault() {
- backUpControllers();
- allocateProducerIds();
- switch (random.nextInt(4)) {
- case 0 -> createUser(() -> {});
- case 1 -> createUser(this::loseControllers);
- default -> restoreControllers();
- } }
+    void injectFault() {
+        backUpControllers();
+        allocateProducerIds();
+        switch (random.nextInt(4)) {
+            case 0 -> createUser(() -> {});
+            case 1 -> createUser(this::loseControllers);
+            default -> restoreControllers();
+        }
+    }
 
- void recordFaultsEnd() { faultsEndMs = simulation.getNowMs(); }
+    void recordFaultsEnd() {
+        faultsEndMs = simulation.getNowMs();
+    }
 
- /** Stays inside the fault model: the backup lacks a change that a majority of brokers has persisted. */
- private void restoreControllers() {
- long stableBarrier = cluster.getImage().getHistory().stableBarrier();
- List<Backup> oldBackups = backups.stream().filter(backup -> backup.maxBarrier() < stableBarrier).toList();
- if (isQuorumComplete() && !oldBackups.isEmpty()) {
- restored = true;
- cluster.restoreControllers(oldBackups.get(random.nextInt(oldBackups.size())).disks());
- } }
+    /** Stays inside the fault model: the backup lacks a change that a majority of brokers has persisted. */
+    private void restoreControllers() {
+        long stableBarrier = cluster.getImage().getHistory().stableBarrier();
+        List<Backup> oldBackups = backups.stream()
+                .filter(backup -> backup.maxBarrier() < stableBarrier)
+                .toList();
+        if (isQuorumComplete() && !oldBackups.isEmpty()) {
+            restored = true;
+            cluster.restoreControllers(
+                    oldBackups.get(random.nextInt(oldBackups.size())).disks());
+        }
+    }
 
- private void loseControllers() {
- if (isQuorumComplete() && simulation.getNowMs() < faultsEndMs) {
- restored = true;
- cluster.restoreControllers(Map.of());
- if (random.nextBoolean()) { cluster.getBrokerIds().forEach(brokerId -> simulation.getNode(brokerId).losePower()); }
- startAttempt();
- } }
+    private void loseControllers() {
+        if (isQuorumComplete() && simulation.getNowMs() < faultsEndMs) {
+            restored = true;
+            cluster.restoreControllers(Map.of());
+            if (random.nextBoolean()) {
+                cluster.getBrokerIds()
+                        .forEach(brokerId -> simulation.getNode(brokerId).losePower());
+            }
+            startAttempt();
+        }
+    }
 
- /** Brokers that a forced election removed from the majority, and that return with old metadata, are outside the fault model. */
- private boolean isQuorumComplete() {
- BrokerQuorum quorum = cluster.getImage().getHistory().quorum();
- return !restored && cluster.findActiveControllerId() >= 0 && quorum.memberIds().equals(cluster.getBrokerIds()) && quorum.previousMemberIds().isEmpty(); }
+    /** Brokers that a forced election removed from the majority, and that return with old metadata, are outside the fault model. */
+    private boolean isQuorumComplete() {
+        BrokerQuorum quorum = cluster.getImage().getHistory().quorum();
+        return !restored
+                && cluster.findActiveControllerId() >= 0
+                && quorum.memberIds().equals(cluster.getBrokerIds())
+                && quorum.previousMemberIds().isEmpty();
+    }
 
- private void allocateProducerIds() {
- cluster.sendRequest(pickBrokerId(), new ControllerRequest.AllocateProducerIds(), reply -> {
- if (reply instanceof ControllerReply.ProducerIdBlock block && !producerIds.add(block.firstProducerId())) {
- throw new PromiseViolation("P4", null, "producerId=" + block.firstProducerId() + " was allocated twice"); }
- }); }
+    private void allocateProducerIds() {
+        cluster.sendRequest(pickBrokerId(), new ControllerRequest.AllocateProducerIds(), reply -> {
+            if (reply instanceof ControllerReply.ProducerIdBlock block && !producerIds.add(block.firstProducerId())) {
+                throw new PromiseViolation(
+                        "P4", null, "producerId=" + block.firstProducerId() + " was allocated twice");
+            }
+        });
+    }
 
- private void createUser(Runnable onAcknowledged) {
- String userName = "user" + random.nextLong();
- 
- cluster.sendRequest(pickBrokerId(), new ControllerRequest.AlterUser(userName, Map.of("SCRAM-SHA-256", new ScramVerifier(4_096, "", "", "")), List.of()), reply -> {
- if (reply instanceof ControllerReply.Success) { acknowledgedUserNames.add(userName); simulation.scheduleMs(0, onAcknowledged); }
- }); }
+    private void createUser(Runnable onAcknowledged) {
+        String userName = "user" + random.nextLong();
 
- private void pollCluster() {
- simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
- if (attempt == null) {
- if ((restored || isConfirmationOverdue()) && cluster.findInactiveReason() != null) { restored = true; startAttempt(); }
- } else if (attempt.state() == Future.State.SUCCESS) {
- checkUsers(attempt.resultNow().image());
- attempt = null;
- restored = false;
- cluster.endRecovery();
- } else if (attempt.isDone() || !simulation.getNode(recoveringId).isRunning()) { startAttempt(); }
- }
+        cluster.sendRequest(
+                pickBrokerId(),
+                new ControllerRequest.AlterUser(
+                        userName, Map.of("SCRAM-SHA-256", new ScramVerifier(4_096, "", "", "")), List.of()),
+                reply -> {
+                    if (reply instanceof ControllerReply.Success) {
+                        acknowledgedUserNames.add(userName);
+                        simulation.scheduleMs(0, onAcknowledged);
+                    }
+                });
+    }
 
- /** A forced election can leave a majority of one broker, which may then lose its disk. The command refuses a wrong guess. */
- private void startAttempt() {
- recoveringId = SimulatedCluster.CONTROLLER_IDS.get(random.nextInt(SimulatedCluster.CONTROLLER_IDS.size()));
- attempt = cluster.startRecovery(recoveringId, isConfirmationOverdue() && random.nextBoolean() ? Set.of(pickBrokerId()) : Set.of(), QUERY_TIMEOUT_MS); }
+    private void pollCluster() {
+        simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
+        if (attempt == null) {
+            if ((restored || isConfirmationOverdue()) && cluster.findInactiveReason() != null) {
+                restored = true;
+                startAttempt();
+            }
+        } else if (attempt.state() == Future.State.SUCCESS) {
+            checkUsers(attempt.resultNow().image());
+            attempt = null;
+            restored = false;
+            cluster.endRecovery();
+        } else if (attempt.isDone() || !simulation.getNode(recoveringId).isRunning()) {
+            startAttempt();
+        }
+    }
 
- private boolean isConfirmationOverdue() { return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs; }
+    /** A forced election can leave a majority of one broker, which may then lose its disk. The command refuses a wrong guess. */
+    private void startAttempt() {
+        recoveringId = SimulatedCluster.CONTROLLER_IDS.get(random.nextInt(SimulatedCluster.CONTROLLER_IDS.size()));
+        attempt = cluster.startRecovery(
+                recoveringId,
+                isConfirmationOverdue() && random.nextBoolean() ? Set.of(pickBrokerId()) : Set.of(),
+                QUERY_TIMEOUT_MS);
+    }
 
- private void checkUsers(MetadataImage image) {
- if (!image.getSecurity().getUserNames().containsAll(acknowledgedUserNames)) {
- throw new PromiseViolation("P1", null, "the recovered image has users=" + image.getSecurity().getUserNames() + ", but " + acknowledgedUserNames + " were acknowledged"); } }
+    private boolean isConfirmationOverdue() {
+        return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs;
+    }
 
- private int pickBrokerId() { return random.nextInt(cluster.getBrokerIds().size()); }
+    private void checkUsers(MetadataImage image) {
+        if (!image.getSecurity().getUserNames().containsAll(acknowledgedUserNames)) {
+            throw new PromiseViolation(
+                    "P1",
+                    null,
+                    "the recovered image has users=" + image.getSecurity().getUserNames() + ", but "
+                            + acknowledgedUserNames + " were acknowledged");
+        }
+    }
 
- private record Backup(long maxBarrier, Map<Integer, SimulatedDisk.Snapshot> disks) {}
+    private int pickBrokerId() {
+        return random.nextInt(cluster.getBrokerIds().size());
+    }
+
+    private record Backup(long maxBarrier, Map<Integer, SimulatedDisk.Snapshot> disks) {}
 }

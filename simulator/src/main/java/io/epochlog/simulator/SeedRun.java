@@ -39,7 +39,7 @@ public final class SeedRun {
     private final ReplicaChecker checker;
     private final List<FaultKind> kinds;
     private final List<ClientActor> actors = new ArrayList<>();
-private final Set<Long> producerIds = new HashSet<>();
+    private final Set<Long> producerIds = new HashSet<>();
 
     private SeedRun(long seed) {
         simulation = new Simulation(seed);
@@ -66,8 +66,8 @@ private final Set<Long> producerIds = new HashSet<>();
                 .forEach(nodeId ->
                         simulation.getNode(nodeId).getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
         cluster.startAllNodes();
- RestoreOperator restoreOperator = new RestoreOperator(cluster, producerIds);
- restoreOperator.backUpNewCluster();
+        RestoreOperator restoreOperator = new RestoreOperator(cluster, producerIds);
+        restoreOperator.backUpNewCluster();
         Topic topic = cluster.createTopic("events", random.nextInt(1, 4), drawTopicSettings());
 
         cluster.getTimeline().recordEvent(null, "faults=" + kinds + " topic=" + topic.config());
@@ -137,12 +137,14 @@ private final Set<Long> producerIds = new HashSet<>();
             }
         }
         // An old broker disk together with the loss of all controllers is outside the fault model.
- if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) { kinds.remove(FaultKind.CONTROLLER_RESTORE); }
- return kinds;
+        if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) {
+            kinds.remove(FaultKind.CONTROLLER_RESTORE);
+        }
+        return kinds;
     }
 
     private void startActors(Topic topic, boolean withGroups) {
-        
+
         for (int index = 0; index < topic.partitions().size(); index++) {
             PartitionId partitionId = new PartitionId(topic.id(), index);
             CommittedLog committed = checker.getCommittedLog(partitionId);

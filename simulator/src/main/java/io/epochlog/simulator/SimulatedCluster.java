@@ -1,12 +1,8 @@
 package io.epochlog.simulator;
 
-import io.epochlog.testkit.SimulatedDisk;
-import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.controller.recovery.ClusterRecovery;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.controller.ControllerNode;
+import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -18,6 +14,8 @@ import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.io.IOException;
@@ -31,7 +29,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Production brokers and controllers on a {@link Simulation}. Brokers have the IDs from 0. */
@@ -45,7 +45,8 @@ public final class SimulatedCluster {
     private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
     private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
     private final Set<Integer> damagedNodeIds = new HashSet<>();
-    private final List<Consumer<Integer>> stopListeners = new ArrayList<>(); private boolean recovering;
+    private final List<Consumer<Integer>> stopListeners = new ArrayList<>();
+    private boolean recovering;
 
     public SimulatedCluster(Simulation simulation, int brokerCount, NodeSettings settings) {
         this.simulation = simulation;
@@ -151,38 +152,57 @@ public final class SimulatedCluster {
     }
 
     /** Copies the disks of all controllers at one instant. */
- public Map<Integer, SimulatedDisk.Snapshot> backUpControllers() {
- return CONTROLLER_IDS.stream().collect(Collectors.toMap(nodeId -> nodeId, nodeId -> simulation.getNode(nodeId).getDisk().captureSnapshot())); }
+    public Map<Integer, SimulatedDisk.Snapshot> backUpControllers() {
+        return CONTROLLER_IDS.stream()
+                .collect(Collectors.toMap(
+                        nodeId -> nodeId,
+                        nodeId -> simulation.getNode(nodeId).getDisk().captureSnapshot()));
+    }
 
- /** Stops all controllers and restores their disks. One that {@code backup} lacks gets an empty disk. */
- public void restoreControllers(Map<Integer, SimulatedDisk.Snapshot> backup) {
- timeline.recordEvent(null, backup.isEmpty() ? "emptying all controllers" : "restoring all controllers");
- for (int nodeId : CONTROLLER_IDS) {
- SimulatedNode node = simulation.getNode(nodeId);
- node.losePower();
- if (backup.containsKey(nodeId)) { node.getDisk().restoreSnapshot(backup.get(nodeId)); } else { node.getDisk().wipe(); }
- } }
+    /** Stops all controllers and restores their disks. One that {@code backup} lacks gets an empty disk. */
+    public void restoreControllers(Map<Integer, SimulatedDisk.Snapshot> backup) {
+        timeline.recordEvent(null, backup.isEmpty() ? "emptying all controllers" : "restoring all controllers");
+        for (int nodeId : CONTROLLER_IDS) {
+            SimulatedNode node = simulation.getNode(nodeId);
+            node.losePower();
+            if (backup.containsKey(nodeId)) {
+                node.getDisk().restoreSnapshot(backup.get(nodeId));
+            } else {
+                node.getDisk().wipe();
+            }
+        }
+    }
 
- /** Returns why a controller that leads the log does not act, or null. */
- public @Nullable String findInactiveReason() { return controllers.values().stream().map(ControllerNode::findInactiveReason).filter(Objects::nonNull).findFirst().orElse(null); }
+    /** Returns why a controller that leads the log does not act, or null. */
+    public @Nullable String findInactiveReason() {
+        return controllers.values().stream()
+                .map(ControllerNode::findInactiveReason)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
 
- /** Runs {@code cluster recover} on a controller's machine. All controllers stay stopped until {@link #endRecovery}. */
- public CompletableFuture<ClusterRecovery.Result> startRecovery(int controllerId, Set<Integer> lostBrokerIds, long timeoutMs) {
- timeline.recordEvent(null, "recovering on node " + controllerId + " with lostBrokerIds=" + lostBrokerIds);
- recovering = true;
- CONTROLLER_IDS.forEach(nodeId -> simulation.getNode(nodeId).kill());
- Map<Integer, Endpoint> endpoints = new TreeMap<>();
- brokerIds.forEach(brokerId -> endpoints.put(brokerId, settings.createBrokerSettings(brokerId).profile().peerEndpoint()));
- ClusterRecovery.Options options = new ClusterRecovery.Options(NodeSettings.listControllerEndpoints(), endpoints, lostBrokerIds, timeoutMs);
- return ClusterRecovery.recoverMetadata(simulation.getNode(controllerId).start(), options);
- }
+    /** Runs {@code cluster recover} on a controller's machine. All controllers stay stopped until {@link #endRecovery}. */
+    public CompletableFuture<ClusterRecovery.Result> startRecovery(
+            int controllerId, Set<Integer> lostBrokerIds, long timeoutMs) {
+        timeline.recordEvent(null, "recovering on node " + controllerId + " with lostBrokerIds=" + lostBrokerIds);
+        recovering = true;
+        CONTROLLER_IDS.forEach(nodeId -> simulation.getNode(nodeId).kill());
+        Map<Integer, Endpoint> endpoints = new TreeMap<>();
+        brokerIds.forEach(brokerId -> endpoints.put(
+                brokerId, settings.createBrokerSettings(brokerId).profile().peerEndpoint()));
+        ClusterRecovery.Options options = new ClusterRecovery.Options(
+                NodeSettings.listControllerEndpoints(), endpoints, lostBrokerIds, timeoutMs);
+        return ClusterRecovery.recoverMetadata(simulation.getNode(controllerId).start(), options);
+    }
 
- public void endRecovery() {
- CONTROLLER_IDS.forEach(nodeId -> simulation.getNode(nodeId).kill());
- recovering = false;
- CONTROLLER_IDS.forEach(this::startNode); }
+    public void endRecovery() {
+        CONTROLLER_IDS.forEach(nodeId -> simulation.getNode(nodeId).kill());
+        recovering = false;
+        CONTROLLER_IDS.forEach(this::startNode);
+    }
 
- /** Flips a bit of the node's disk. If the node later refuses to start, its disk is replaced by an empty one. */
+    /** Flips a bit of the node's disk. If the node later refuses to start, its disk is replaced by an empty one. */
     public void flipBit(int nodeId) {
         simulation.getNode(nodeId).getDisk().flipRandomBit("").ifPresent(path -> {
             damagedNodeIds.add(nodeId);

@@ -26,7 +26,8 @@ final class DataDirectory {
     private static final List<String> SUBDIRECTORIES = List.of(WAL, LOGS, QUARANTINE);
     private static final Set<String> EXPECTED_NAMES = Set.of(
             ".lock",
-            "lost+found", "metadata",
+            "lost+found",
+            "metadata",
             IDENTITY,
             IDENTITY + TEMPORARY_SUFFIX,
             CHECKPOINT,

@@ -6,6 +6,7 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ProtocolVersions;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class SimulatedNode {
     private @Nullable SimulatedProcess process;
     private @Nullable Endpoint endpoint;
     private Runnable stopListener = () -> {};
+    private Predicate<RuntimeException> expectedExit = _ -> false;
     private boolean powered = true;
     private long wallClockOffsetMs;
     private int maxProtocolVersion = ProtocolVersions.SUPPORTED.max();
@@ -97,6 +99,15 @@ public final class SimulatedNode {
     /** Runs {@code listener} whenever a process stops, for any reason. */
     public void setStopListener(Runnable listener) {
         stopListener = listener;
+    }
+
+    /** An exception that matches {@code condition} ends the process, instead of failing the simulation. */
+    public void expectExit(Predicate<RuntimeException> condition) {
+        expectedExit = condition;
+    }
+
+    boolean isExpectedExit(RuntimeException failure) {
+        return expectedExit.test(failure);
     }
 
     /** Makes later connections negotiate at most {@code version}, as an earlier release does. */

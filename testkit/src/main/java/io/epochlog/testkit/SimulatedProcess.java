@@ -76,6 +76,10 @@ final class SimulatedProcess implements PeerNetwork {
         } catch (SimulatedCrashError crash) {
             node.handleInjectedCrash();
         } catch (RuntimeException e) {
+            if (node.isExpectedExit(e)) {
+                node.kill();
+                return;
+            }
             if (!InjectedIoException.isCauseOf(e)) {
                 throw new AssertionError(
                         "nodeId=" + node.getNodeId() + " failed at nowMs=" + simulation.getNowMs() + ", seed="

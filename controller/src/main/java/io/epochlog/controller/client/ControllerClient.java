@@ -1,23 +1,22 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.runtime.Metrics;
-import io.epochlog.controller.protocol.MetadataReport;
-import io.epochlog.metadata.Generations;
-import io.epochlog.metadata.PartitionId;
-import java.util.Objects;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.codec.Since;
@@ -26,6 +25,7 @@ import io.epochlog.runtime.network.PeerService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -51,18 +51,23 @@ public final class ControllerClient implements ControllerChannel {
     private final BrokerDiskStatus diskStatus;
     private final UUID processId;
     private final ControllerLinks links;
-    private final MetadataStore store; private final Metrics.Counter recoveryCounter; private final MetadataReplica replica; private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
+    private final MetadataStore store;
+    private final Metrics.Counter recoveryCounter;
+    private final MetadataReplica replica;
+    private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
     private final PendingRequests requests;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
-    private Runnable recoveryListener = () -> {}; private @Nullable UUID directoryClusterId; private int sequence;
+    private Runnable recoveryListener = () -> {};
+    private @Nullable UUID directoryClusterId;
+    private int sequence;
     private @Nullable Attempt attempt;
     private ControllerMessage.@Nullable Registered registration;
     private @Nullable BrokerIncarnation identity;
- /** Whether the losses that {@code registration} revealed are durably flagged. */
- private boolean lossesFlagged;
+    /** Whether the losses that {@code registration} revealed are durably flagged. */
+    private boolean lossesFlagged;
 
- private long lossReviewIndex;
+    private long lossReviewIndex;
 
     /** The oldest heartbeat reply that the image does not reflect yet. */
     private ControllerMessage.@Nullable HeartbeatAck pendingAck;
@@ -71,7 +76,7 @@ public final class ControllerClient implements ControllerChannel {
     private long lastWarningMs;
 
     /** Reads the persisted metadata, which blocks. */
-public ControllerClient(
+    public ControllerClient(
             NodeRuntime runtime,
             Map<Integer, Endpoint> controllers,
             BrokerProfile profile,
@@ -81,10 +86,16 @@ public ControllerClient(
         this.controllers = new TreeMap<>(controllers);
         this.profile = profile;
         this.settings = settings;
-        this.diskStatus = diskStatus; recoveryCounter = runtime.metrics().createCounter("metadata_recoveries_total", "Incarnations of this broker that a recovery of the metadata ended.");
+        this.diskStatus = diskStatus;
+        recoveryCounter = runtime.metrics()
+                .createCounter(
+                        "metadata_recoveries_total",
+                        "Incarnations of this broker that a recovery of the metadata ended.");
         processId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
         requests = new PendingRequests(runtime.loop(), this::describeDelay);
-        links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener()); store = new MetadataStore(runtime, links::sendChangedReport); replica = new MetadataReplica(store, this::publishUpdate);
+        links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
+        store = new MetadataStore(runtime, links::sendChangedReport);
+        replica = new MetadataReplica(store, this::publishUpdate);
         lastWarningMs = runtime.loop().getMonotonicMs();
     }
 
@@ -97,23 +108,36 @@ public ControllerClient(
         attempt = new Attempt(report, onRegistered);
         registration = null;
         identity = null;
-        directoryClusterId = report.clusterId(); replica.raiseMinimumIndex(report.metadataIndex());
+        directoryClusterId = report.clusterId();
+        replica.raiseMinimumIndex(report.metadataIndex());
         if (++sequence == 1) {
             runtime.network().listen(PeerService.CONTROL, connection -> new ProbeResponder(connection, processId));
-            runtime.network().listen(PeerService.RECOVERY, connection -> new RecoveryResponder(connection, controllers.keySet(), store)); runtime.loop().repeatEveryMs(settings.heartbeatIntervalMs(), this::runTick);
+            runtime.network()
+                    .listen(
+                            PeerService.RECOVERY,
+                            connection -> new RecoveryResponder(connection, controllers.keySet(), store));
+            runtime.loop().repeatEveryMs(settings.heartbeatIntervalMs(), this::runTick);
             links.runTick();
         }
         sendRegistrationOrHeartbeat();
     }
 
     /** R16: {@code listener} runs when a recovery has ended this incarnation, and must lead to a call of {@link #register}. */
- public void setRecoveryListener(Runnable listener) { recoveryListener = listener; }
+    public void setRecoveryListener(Runnable listener) {
+        recoveryListener = listener;
+    }
 
- @Override public void awaitStableMetadata(Runnable task) { stabilityWaiters.awaitStability(getImage(), task); }
+    @Override
+    public void awaitStableMetadata(Runnable task) {
+        stabilityWaiters.awaitStability(getImage(), task);
+    }
 
- @Override public boolean isLogLost(PartitionId partitionId) { return store.getLostLogs().containsLog(partitionId); }
+    @Override
+    public boolean isLogLost(PartitionId partitionId) {
+        return store.getLostLogs().containsLog(partitionId);
+    }
 
- @Override
+    @Override
     public MetadataImage getImage() {
         return replica.getPublishedImage();
     }
@@ -163,17 +187,21 @@ public ControllerClient(
     }
 
     private String describeDelay() {
- String reason = links.findInactiveReason();
- if (reason != null) { return ": " + reason; }
- return links.getActiveId() < 0 || getImage().getHistory().isStable() ? "" : ": a majority of brokers has not persisted the latest change";
- }
+        String reason = links.findInactiveReason();
+        if (reason != null) {
+            return ": " + reason;
+        }
+        return links.getActiveId() < 0 || getImage().getHistory().isStable()
+                ? ""
+                : ": a majority of brokers has not persisted the latest change";
+    }
 
- private void runTick() {
- if (identity != null && lossReviewIndex != getImage().getIndex()) {
- lossReviewIndex = getImage().getIndex();
- store.putLostLogs(store.getLostLogs().removeResolved(getImage(), identity));
- }
- store.flushChanges();
+    private void runTick() {
+        if (identity != null && lossReviewIndex != getImage().getIndex()) {
+            lossReviewIndex = getImage().getIndex();
+            store.putLostLogs(store.getLostLogs().removeResolved(getImage(), identity));
+        }
+        store.flushChanges();
         links.runTick();
         sendRegistrationOrHeartbeat();
         if (fetcher != null) {
@@ -186,7 +214,8 @@ public ControllerClient(
                     "No active controller among {} has confirmed the metadata of brokerId={} for {} ms or more{}",
                     controllers,
                     runtime.nodeId(),
-                    WARNING_INTERVAL_MS, describeDelay());
+                    WARNING_INTERVAL_MS,
+                    describeDelay());
         }
     }
 
@@ -218,8 +247,12 @@ public ControllerClient(
             return;
         }
         if (store.hasImage() && !registered.clusterId().equals(store.getImage().getClusterId())) {
- throw new RegistrationException(MetadataFile.PATH + " belongs to clusterId=" + store.getImage().getClusterId() + ", but the controllers serve clusterId=" + registered.clusterId()); }
- registration = registered; lossesFlagged = false;
+            throw new RegistrationException(MetadataFile.PATH + " belongs to clusterId="
+                    + store.getImage().getClusterId() + ", but the controllers serve clusterId="
+                    + registered.clusterId());
+        }
+        registration = registered;
+        lossesFlagged = false;
         if (fetcher == null) {
             replica.raiseMinimumIndex(registered.imageIndex());
             fetcher = new MetadataFetcher(runtime, controllers, settings, replica, registered.clusterId());
@@ -227,26 +260,43 @@ public ControllerClient(
         }
         fetcher.raiseTargetIndex(registered.imageIndex());
         resumeSession();
-        checkRegistrationInImage(); flagLosses(registered, Objects.requireNonNull(attempt).report()); }
+        checkRegistrationInImage();
+        flagLosses(registered, Objects.requireNonNull(attempt).report());
+    }
 
- /** R16: the log store forgets its damage once the registration completes, so the flags must be durable before. */
- private void flagLosses(ControllerMessage.Registered registered, DiskReport report) {
- boolean diskLost = report.clusterId() == null || registered.diskLossIncarnation() > report.walPosition().incarnation();
- Runnable onFlagged = () -> { if (registered.equals(registration)) { lossesFlagged = true; completeRegistration(); } };
- if (diskLost || !report.damagedPartitions().isEmpty()) {
- store.putLostLogs(store.getLostLogs().addLosses(diskLost, report.damagedPartitions()));
- store.awaitDurable(onFlagged);
- } else { onFlagged.run(); }
- }
+    /** R16: the log store forgets its damage once the registration completes, so the flags must be durable before. */
+    private void flagLosses(ControllerMessage.Registered registered, DiskReport report) {
+        boolean diskLost = report.clusterId() == null
+                || registered.diskLossIncarnation() > report.walPosition().incarnation();
+        Runnable onFlagged = () -> {
+            if (registered.equals(registration)) {
+                lossesFlagged = true;
+                completeRegistration();
+            }
+        };
+        if (diskLost || !report.damagedPartitions().isEmpty()) {
+            store.putLostLogs(store.getLostLogs().addLosses(diskLost, report.damagedPartitions()));
+            store.awaitDurable(onFlagged);
+        } else {
+            onFlagged.run();
+        }
+    }
 
- /** R16: a recovered image holds no running incarnation, so the broker registers again instead of stopping as superseded. */
- private void endRegistrationBefore(int generation) {
- if (registration == null || Generations.extractFromIncarnation(registration.incarnation()) >= generation) { return; }
- recoveryCounter.increment(); LOG.warn("The metadata was recovered as generation={}; registering again", generation);
- registration = null;
- identity = null;
- if (attempt == null) { recoveryListener.run(); } else { sequence++; }
- }
+    /** R16: a recovered image holds no running incarnation, so the broker registers again instead of stopping as superseded. */
+    private void endRegistrationBefore(int generation) {
+        if (registration == null || Generations.extractFromIncarnation(registration.incarnation()) >= generation) {
+            return;
+        }
+        recoveryCounter.increment();
+        LOG.warn("The metadata was recovered as generation={}; registering again", generation);
+        registration = null;
+        identity = null;
+        if (attempt == null) {
+            recoveryListener.run();
+        } else {
+            sequence++;
+        }
+    }
 
     private void handleAck(ControllerMessage.HeartbeatAck ack) {
         if (fetcher != null) {
@@ -265,7 +315,8 @@ public ControllerClient(
         }
     }
 
-    private void publishUpdate(MetadataUpdate update) { endRegistrationBefore(update.image().getGeneration());
+    private void publishUpdate(MetadataUpdate update) {
+        endRegistrationBefore(update.image().getGeneration());
         checkRegistrationInImage();
         confirmImage();
         long startMs = runtime.loop().getMonotonicMs();
@@ -275,7 +326,8 @@ public ControllerClient(
                 update.records().size(),
                 update.image().getIndex(),
                 runtime.loop().getMonotonicMs() - startMs);
-        stabilityWaiters.handleImage(update.image()); completeRegistration();
+        stabilityWaiters.handleImage(update.image());
+        completeRegistration();
         requests.handleImage(update.image().getIndex());
     }
 
@@ -292,7 +344,10 @@ public ControllerClient(
 
     /** R2: the broker acts only after it has applied metadata through its registration. */
     private void completeRegistration() {
-        if (attempt != null && registration != null && lossesFlagged && getImage().getIndex() >= registration.imageIndex()) {
+        if (attempt != null
+                && registration != null
+                && lossesFlagged
+                && getImage().getIndex() >= registration.imageIndex()) {
             Runnable onRegistered = attempt.onRegistered();
             attempt = null;
             identity = new BrokerIncarnation(runtime.nodeId(), registration.incarnation());
@@ -305,11 +360,18 @@ public ControllerClient(
 
     private final class LinkListener implements ControllerLinks.Listener {
         @Override
-        public MetadataReport createReport() { return replica.createReport(directoryClusterId); }
+        public MetadataReport createReport() {
+            return replica.createReport(directoryClusterId);
+        }
 
- @Override public int getMinimumGeneration() { return Math.max(store.getGeneration(), links.getActiveGeneration()); }
+        @Override
+        public int getMinimumGeneration() {
+            return Math.max(store.getGeneration(), links.getActiveGeneration());
+        }
 
- @Override public void handleActiveStatus(boolean newSession) { endRegistrationBefore(links.getActiveGeneration());
+        @Override
+        public void handleActiveStatus(boolean newSession) {
+            endRegistrationBefore(links.getActiveGeneration());
             if (newSession || registration == null) {
                 resumeSession();
             }

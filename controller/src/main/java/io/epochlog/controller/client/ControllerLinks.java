@@ -1,9 +1,9 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.controller.protocol.MetadataReport;
-import io.epochlog.metadata.Generations;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.metadata.Generations;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
@@ -47,14 +47,27 @@ final class ControllerLinks {
     }
 
     /** Returns why the leader of the controllers does not act, or null if none has given a reason. */
- @Nullable String findInactiveReason() { return links.stream().map(link -> link.status.inactiveReason()).filter(Objects::nonNull).findFirst().orElse(null); }
+    @Nullable
+    String findInactiveReason() {
+        return links.stream()
+                .map(link -> link.status.inactiveReason())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
 
- int getActiveGeneration() { return Generations.extractFromIndex(activeStatus.activationIndex()); }
+    int getActiveGeneration() {
+        return Generations.extractFromIndex(activeStatus.activationIndex());
+    }
 
- /** The other controllers get the report with their next periodic ping. */
- void sendChangedReport() { if (activeLink != null && !listener.createReport().equals(activeLink.sentReport)) { activeLink.sendPing(); } }
+    /** The other controllers get the report with their next periodic ping. */
+    void sendChangedReport() {
+        if (activeLink != null && !listener.createReport().equals(activeLink.sentReport)) {
+            activeLink.sendPing();
+        }
+    }
 
- /** Returns -1 if no controller claims to be active. */
+    /** Returns -1 if no controller claims to be active. */
     int getActiveId() {
         return activeLink == null ? -1 : activeLink.controllerId;
     }
@@ -87,7 +100,8 @@ final class ControllerLinks {
             if (pingDue && (!link.equals(activeLink) || link.silentTicks > 1)) {
                 link.sendPing();
             }
-        } sendChangedReport();
+        }
+        sendChangedReport();
     }
 
     private void selectActiveLink() {
@@ -109,10 +123,10 @@ final class ControllerLinks {
 
         void handleMessage(ControllerMessage message);
 
- MetadataReport createReport();
+        MetadataReport createReport();
 
- /** R16: messages from controllers of a lower generation are dropped. */
- int getMinimumGeneration();
+        /** R16: messages from controllers of a lower generation are dropped. */
+        int getMinimumGeneration();
     }
 
     private final class Link implements PeerListener {
@@ -120,7 +134,8 @@ final class ControllerLinks {
         private final Endpoint endpoint;
         private @Nullable PeerConnection connection;
         private ControllerMessage.Status status = ControllerMessage.Status.STANDBY;
-        private MetadataReport sentReport = MetadataReport.EMPTY; private long silentTicks;
+        private MetadataReport sentReport = MetadataReport.EMPTY;
+        private long silentTicks;
 
         Link(int controllerId, Endpoint endpoint) {
             this.controllerId = controllerId;
@@ -132,7 +147,8 @@ final class ControllerLinks {
                 connection = network.connect(controllerId, endpoint, PeerService.CONTROL, this);
                 silentTicks = 0;
             }
-            sentReport = listener.createReport(); sendMessage(new BrokerMessage.Ping(sentReport));
+            sentReport = listener.createReport();
+            sendMessage(new BrokerMessage.Ping(sentReport));
         }
 
         void sendMessage(BrokerMessage message) {
@@ -147,7 +163,8 @@ final class ControllerLinks {
             if (message instanceof ControllerMessage.Status newStatus) {
                 status = newStatus;
                 selectActiveLink();
-            } else if (Generations.extractFromIndex(status.activationIndex()) >= listener.getMinimumGeneration()) { listener.handleMessage(message);
+            } else if (Generations.extractFromIndex(status.activationIndex()) >= listener.getMinimumGeneration()) {
+                listener.handleMessage(message);
             }
         }
 

@@ -1,14 +1,15 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.metadata.MetadataImage;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.List;
 import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.PartitionState;
-import java.util.ArrayList;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
 /**
  * R16: the logs that lost data on this broker and have not rejoined their ISR since. The controllers' evidence of that
  * does not survive a recovery, and an emptied log would otherwise pass as one that never held the records.
@@ -16,39 +17,54 @@ import io.epochlog.metadata.PartitionId;
  * @param allLost whether the whole disk was lost, and its partitions are not yet known
  */
 record LostLogs(boolean allLost, Set<PartitionId> partitionIds) {
- static final LostLogs ALL = new LostLogs(true, Set.of());
+    static final LostLogs ALL = new LostLogs(true, Set.of());
 
- boolean containsLog(PartitionId partitionId) { return allLost || partitionIds.contains(partitionId); }
+    boolean containsLog(PartitionId partitionId) {
+        return allLost || partitionIds.contains(partitionId);
+    }
 
- LostLogs addLosses(boolean diskLost, List<PartitionId> damagedIds) {
- if (allLost || diskLost) { return ALL; }
- Set<PartitionId> lostIds = new TreeSet<>(partitionIds);
- lostIds.addAll(damagedIds);
- return new LostLogs(false, lostIds);
- }
+    LostLogs addLosses(boolean diskLost, List<PartitionId> damagedIds) {
+        if (allLost || diskLost) {
+            return ALL;
+        }
+        Set<PartitionId> lostIds = new TreeSet<>(partitionIds);
+        lostIds.addAll(damagedIds);
+        return new LostLogs(false, lostIds);
+    }
 
- /** Removes the logs that have caught up, or that the broker no longer has to hold. */
- LostLogs removeResolved(MetadataImage image, BrokerIncarnation identity) {
- // A recovery can bring back a partition whose removal is not stable.
- boolean stable = image.getHistory().isStable();
- if (allLost ? !stable : partitionIds.isEmpty()) { return this; }
- Set<PartitionId> lostIds = new TreeSet<>(allLost ? listAssignedPartitions(image, identity.brokerId()) : partitionIds);
- lostIds.removeIf(partitionId -> {
- PartitionState partition = image.findPartition(partitionId);
- return partition != null && isAssigned(partition, identity.brokerId()) ? partition.isr().contains(identity) : stable;
- });
- return new LostLogs(false, lostIds);
- }
+    /** Removes the logs that have caught up, or that the broker no longer has to hold. */
+    LostLogs removeResolved(MetadataImage image, BrokerIncarnation identity) {
+        // A recovery can bring back a partition whose removal is not stable.
+        boolean stable = image.getHistory().isStable();
+        if (allLost ? !stable : partitionIds.isEmpty()) {
+            return this;
+        }
+        Set<PartitionId> lostIds =
+                new TreeSet<>(allLost ? listAssignedPartitions(image, identity.brokerId()) : partitionIds);
+        lostIds.removeIf(partitionId -> {
+            PartitionState partition = image.findPartition(partitionId);
+            if (partition == null || !isAssigned(partition, identity.brokerId())) {
+                return stable;
+            }
+            return partition.isr().contains(identity);
+        });
+        return new LostLogs(false, lostIds);
+    }
 
- private static List<PartitionId> listAssignedPartitions(MetadataImage image, int brokerId) {
- List<PartitionId> assignedIds = new ArrayList<>();
- for (Topic topic : image.getTopics()) {
- for (int index = 0; index < topic.partitions().size(); index++) {
- if (isAssigned(topic.partitions().get(index), brokerId)) { assignedIds.add(new PartitionId(topic.id(), index)); }
- } }
- return assignedIds;
- }
+    private static List<PartitionId> listAssignedPartitions(MetadataImage image, int brokerId) {
+        List<PartitionId> assignedIds = new ArrayList<>();
+        for (Topic topic : image.getTopics()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                if (isAssigned(topic.partitions().get(index), brokerId)) {
+                    assignedIds.add(new PartitionId(topic.id(), index));
+                }
+            }
+        }
+        return assignedIds;
+    }
 
- private static boolean isAssigned(PartitionState partition, int brokerId) {
- return partition.replicas().contains(brokerId) || partition.targetReplicas().contains(brokerId); }
+    private static boolean isAssigned(PartitionState partition, int brokerId) {
+        return partition.replicas().contains(brokerId)
+                || partition.targetReplicas().contains(brokerId);
+    }
 }

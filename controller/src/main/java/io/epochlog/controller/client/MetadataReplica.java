@@ -1,14 +1,14 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.controller.protocol.MetadataReport;
-import java.util.UUID;
 import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class MetadataReplica {
     private final Consumer<MetadataUpdate> listener;
-    private final MetadataStore store; private MetadataImage receivedImage;
+    private final MetadataStore store;
+    private MetadataImage receivedImage;
     private MetadataImage publishedImage = MetadataImage.EMPTY;
     private long minimumIndex;
 
-    MetadataReplica(MetadataStore store, Consumer<MetadataUpdate> listener) { this.store = store; receivedImage = store.getImage();
+    MetadataReplica(MetadataStore store, Consumer<MetadataUpdate> listener) {
+        this.store = store;
+        receivedImage = store.getImage();
         this.listener = listener;
     }
 
@@ -36,11 +39,17 @@ final class MetadataReplica {
     }
 
     /** {@code directoryClusterId} is that of the broker's logs, which at feature version 1 is the only one on disk. */
- MetadataReport createReport(@Nullable UUID directoryClusterId) {
- return new MetadataReport(receivedImage.getClusterId() != null ? receivedImage.getClusterId() : directoryClusterId, store.getGeneration(),
- receivedImage.getHistory().getActivationId(), receivedImage.getIndex(), Math.max(minimumIndex, receivedImage.getIndex()), store.getPersistedBarrier()); }
+    MetadataReport createReport(@Nullable UUID directoryClusterId) {
+        return new MetadataReport(
+                receivedImage.getClusterId() != null ? receivedImage.getClusterId() : directoryClusterId,
+                store.getGeneration(),
+                receivedImage.getHistory().getActivationId(),
+                receivedImage.getIndex(),
+                Math.max(minimumIndex, receivedImage.getIndex()),
+                store.getPersistedBarrier());
+    }
 
- void raiseMinimumIndex(long index) {
+    void raiseMinimumIndex(long index) {
         minimumIndex = Math.max(minimumIndex, index);
     }
 
@@ -49,7 +58,9 @@ final class MetadataReplica {
         MetadataImage image = receivedImage;
         List<MetadataRecord> records = new ArrayList<>();
         for (ControllerMessage.Delta delta : deltas) {
-            if (delta.previousIndex() == image.getIndex() && delta.previousActivationId() == image.getHistory().getActivationId() && delta.index() > image.getIndex()) {
+            if (delta.previousIndex() == image.getIndex()
+                    && delta.previousActivationId() == image.getHistory().getActivationId()
+                    && delta.index() > image.getIndex()) {
                 List<MetadataRecord> deltaRecords =
                         RecordList.decodePayload(delta.records()).records();
                 image = image.applyRecords(delta.index(), deltaRecords);
@@ -65,13 +76,16 @@ final class MetadataReplica {
     }
 
     private void advanceImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
-        if (image.getIndex() <= receivedImage.getIndex() || image.getGeneration() < store.getGeneration() || !image.descendsFrom(receivedImage)) {
+        if (image.getIndex() <= receivedImage.getIndex()
+                || image.getGeneration() < store.getGeneration()
+                || !image.descendsFrom(receivedImage)) {
             return;
         }
         receivedImage = image;
         if (isRecentEnough(image)) {
             MetadataImage previousImage = publishedImage;
-            publishedImage = image; store.putImage(image, changes);
+            publishedImage = image;
+            store.putImage(image, changes);
             listener.accept(new MetadataUpdate(previousImage, image, changes != null ? changes : image.toRecords()));
         }
     }

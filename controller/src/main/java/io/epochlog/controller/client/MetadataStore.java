@@ -1,127 +1,177 @@
 package io.epochlog.controller.client;
 
-import org.slf4j.Logger;
-import io.epochlog.runtime.NodeRuntime;
-import io.epochlog.metadata.MetadataImage;
-import io.epochlog.runtime.Metrics;
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import io.epochlog.runtime.EventLoop;
-import java.util.function.Supplier;
-import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.controller.protocol.MetadataReport;
-import org.jspecify.annotations.Nullable;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.NodeRuntime;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.ArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * R16: persists a broker's metadata, from which the controllers' can be checked and recovered. Confined to the state
  * thread, which only collects references: a thread of its own encodes and writes. Nothing is written at feature version 1.
  */
 final class MetadataStore {
- private static final Logger LOG = LoggerFactory.getLogger(MetadataStore.class);
- private static final int MAX_PENDING_RECORDS = 50_000;
- private static final long RETRY_DELAY_MS = 500;
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataStore.class);
+    private static final int MAX_PENDING_RECORDS = 50_000;
+    private static final long RETRY_DELAY_MS = 500;
 
- private final EventLoop loop;
- private final EventLoop diskLoop;
- private final MetadataFile file;
- private final Runnable writeListener;
- private final Metrics.Counter failureCounter;
- private MetadataFile.Content content;
- /** The changes since the last write began, or null if the next one must write the whole image. */
- private @Nullable List<MetadataRecord> pendingRecords;
- private List<Runnable> pendingCallbacks = new ArrayList<>();
- private long persistedBarrier;
- private boolean dirty;
- private boolean writing;
- private boolean failing;
+    private final EventLoop loop;
+    private final EventLoop diskLoop;
+    private final MetadataFile file;
+    private final Runnable writeListener;
+    private final Metrics.Counter failureCounter;
+    private MetadataFile.Content content;
+    /** The changes since the last write began, or null if the next one must write the whole image. */
+    private @Nullable List<MetadataRecord> pendingRecords;
 
- /** Reads the file, which blocks. {@code writeListener} runs when {@link #getPersistedBarrier} has risen. */
- MetadataStore(NodeRuntime runtime, Runnable writeListener) {
- this.writeListener = writeListener;
- loop = runtime.loop();
- diskLoop = runtime.threads().startLoop("metadata");
- failureCounter = runtime.metrics().createCounter("metadata_write_failures_total", "Failed writes of the broker's copy of the metadata.");
- file = new MetadataFile(runtime.disk());
- content = file.readContent();
- // After a crash of the process, the end of the file may be only in the page cache.
- persistedBarrier = hasImage() ? 0 : MetadataReport.NO_IMAGE;
- }
+    private List<Runnable> pendingCallbacks = new ArrayList<>();
+    private long persistedBarrier;
+    private boolean dirty;
+    private boolean writing;
+    private boolean failing;
 
- boolean hasImage() { return getImage().getFeatureVersion() >= FeatureVersion.V2; }
+    /** Reads the file, which blocks. {@code writeListener} runs when {@link #getPersistedBarrier} has risen. */
+    MetadataStore(NodeRuntime runtime, Runnable writeListener) {
+        this.writeListener = writeListener;
+        loop = runtime.loop();
+        diskLoop = runtime.threads().startLoop("metadata");
+        failureCounter = runtime.metrics()
+                .createCounter("metadata_write_failures_total", "Failed writes of the broker's copy of the metadata.");
+        file = new MetadataFile(runtime.disk());
+        content = file.readContent();
+        // After a crash of the process, the end of the file may be only in the page cache.
+        persistedBarrier = hasImage() ? 0 : MetadataReport.NO_IMAGE;
+    }
 
- /** Like the other getters, includes what is not durable yet. */
- MetadataImage getImage() { return content.image(); }
+    boolean hasImage() {
+        return getImage().getFeatureVersion() >= FeatureVersion.V2;
+    }
 
- /** Returns the lowest generation that this broker accepts. */
- int getGeneration() { return Math.max(content.promisedGeneration(), getImage().getGeneration()); }
+    /** Like the other getters, includes what is not durable yet. */
+    MetadataImage getImage() {
+        return content.image();
+    }
 
- LostLogs getLostLogs() { return content.lostLogs(); }
+    /** Returns the lowest generation that this broker accepts. */
+    int getGeneration() {
+        return Math.max(content.promisedGeneration(), getImage().getGeneration());
+    }
 
- /** Returns the last barrier that is known to be durable. */
- long getPersistedBarrier() { return persistedBarrier; }
+    LostLogs getLostLogs() {
+        return content.lostLogs();
+    }
 
- /** {@code changes} lead from the previous image to {@code image}, or are null after a snapshot. */
- void putImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
- if (changes == null || pendingRecords == null || pendingRecords.size() + changes.size() > MAX_PENDING_RECORDS) { pendingRecords = null; }
- else { pendingRecords.addAll(changes); }
- putContent(new MetadataFile.Content(image, content.promisedGeneration(), content.lostLogs()));
- }
+    /** Returns the last barrier that is known to be durable. */
+    long getPersistedBarrier() {
+        return persistedBarrier;
+    }
 
- void promiseGeneration(int generation) { putContent(new MetadataFile.Content(content.image(), generation, content.lostLogs())); }
+    /** {@code changes} lead from the previous image to {@code image}, or are null after a snapshot. */
+    void putImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
+        if (changes == null || pendingRecords == null || pendingRecords.size() + changes.size() > MAX_PENDING_RECORDS) {
+            pendingRecords = null;
+        } else {
+            pendingRecords.addAll(changes);
+        }
+        putContent(new MetadataFile.Content(image, content.promisedGeneration(), content.lostLogs()));
+    }
 
- void putLostLogs(LostLogs lostLogs) {
- if (!lostLogs.equals(content.lostLogs())) { putContent(new MetadataFile.Content(content.image(), content.promisedGeneration(), lostLogs)); } }
+    void promiseGeneration(int generation) {
+        putContent(new MetadataFile.Content(content.image(), generation, content.lostLogs()));
+    }
 
- /** Runs {@code callback} once all earlier changes are durable, or inside this call if there is no image to write. */
- void awaitDurable(Runnable callback) {
- if (!hasImage()) { callback.run(); return; }
- pendingCallbacks.add(callback);
- putContent(content);
- }
+    void putLostLogs(LostLogs lostLogs) {
+        if (!lostLogs.equals(content.lostLogs())) {
+            putContent(new MetadataFile.Content(content.image(), content.promisedGeneration(), lostLogs));
+        }
+    }
 
- <T> void computeOnDiskThread(Supplier<T> computation, Consumer<T> callback) {
- diskLoop.execute(() -> { T result = computation.get(); loop.execute(() -> callback.accept(result)); }); }
+    /** Runs {@code callback} once all earlier changes are durable, or inside this call if there is no image to write. */
+    void awaitDurable(Runnable callback) {
+        if (!hasImage()) {
+            callback.run();
+            return;
+        }
+        pendingCallbacks.add(callback);
+        putContent(content);
+    }
 
- /** Changes that nobody waits for are written only by this periodic call, so that they take no sync from a failover. */
- void flushChanges() {
- if (!dirty || writing || !hasImage()) { return; }
- MetadataFile.Content writtenContent = content;
- List<MetadataRecord> changes = pendingRecords;
- List<Runnable> callbacks = pendingCallbacks;
- pendingRecords = new ArrayList<>();
- pendingCallbacks = new ArrayList<>();
- dirty = false;
- writing = true;
- diskLoop.execute(() -> {
- try {
- file.writeContent(writtenContent, changes);
- loop.execute(() -> completeWrite(writtenContent.image().getHistory().lastBarrier(), callbacks));
- } catch (IOException e) { loop.execute(() -> retryWrite(e, callbacks)); }
- });
- }
+    <T> void computeOnDiskThread(Supplier<T> computation, Consumer<T> callback) {
+        diskLoop.execute(() -> {
+            T result = computation.get();
+            loop.execute(() -> callback.accept(result));
+        });
+    }
 
- private void putContent(MetadataFile.Content newContent) { content = newContent; dirty = true; flushIfAwaited(); }
+    /** Changes that nobody waits for are written only by this periodic call, so that they take no sync from a failover. */
+    void flushChanges() {
+        if (!dirty || writing || !hasImage()) {
+            return;
+        }
+        MetadataFile.Content writtenContent = content;
+        List<MetadataRecord> changes = pendingRecords;
+        List<Runnable> callbacks = pendingCallbacks;
+        pendingRecords = new ArrayList<>();
+        pendingCallbacks = new ArrayList<>();
+        dirty = false;
+        writing = true;
+        diskLoop.execute(() -> {
+            try {
+                file.writeContent(writtenContent, changes);
+                loop.execute(
+                        () -> completeWrite(writtenContent.image().getHistory().lastBarrier(), callbacks));
+            } catch (IOException e) {
+                loop.execute(() -> retryWrite(e, callbacks));
+            }
+        });
+    }
 
- private void flushIfAwaited() {
- if (!pendingCallbacks.isEmpty() || getImage().getHistory().lastBarrier() > persistedBarrier) { flushChanges(); } }
+    private void putContent(MetadataFile.Content newContent) {
+        content = newContent;
+        dirty = true;
+        flushIfAwaited();
+    }
 
- private void completeWrite(long barrier, List<Runnable> callbacks) {
- writing = false;
- failing = false;
- if (barrier > persistedBarrier) { persistedBarrier = barrier; writeListener.run(); }
- callbacks.forEach(Runnable::run);
- flushIfAwaited();
- }
+    private void flushIfAwaited() {
+        if (!pendingCallbacks.isEmpty() || getImage().getHistory().lastBarrier() > persistedBarrier) {
+            flushChanges();
+        }
+    }
 
- /** The retry writes a new file from memory, so it is safe also after a failed sync. */
- private void retryWrite(IOException failure, List<Runnable> callbacks) {
- failureCounter.increment();
- if (!failing) { LOG.warn("Cannot write {}; retrying every {} ms: {}", MetadataFile.PATH, RETRY_DELAY_MS, failure.toString()); }
- failing = true;
- pendingCallbacks.addAll(0, callbacks);
- loop.scheduleMs(RETRY_DELAY_MS, () -> { writing = false; dirty = true; flushChanges(); });
- }
+    private void completeWrite(long barrier, List<Runnable> callbacks) {
+        writing = false;
+        failing = false;
+        if (barrier > persistedBarrier) {
+            persistedBarrier = barrier;
+            writeListener.run();
+        }
+        callbacks.forEach(Runnable::run);
+        flushIfAwaited();
+    }
+
+    /** The retry writes a new file from memory, so it is safe also after a failed sync. */
+    private void retryWrite(IOException failure, List<Runnable> callbacks) {
+        failureCounter.increment();
+        if (!failing) {
+            LOG.warn(
+                    "Cannot write {}; retrying every {} ms: {}", MetadataFile.PATH, RETRY_DELAY_MS, failure.toString());
+        }
+        failing = true;
+        pendingCallbacks.addAll(0, callbacks);
+        loop.scheduleMs(RETRY_DELAY_MS, () -> {
+            writing = false;
+            dirty = true;
+            flushChanges();
+        });
+    }
 }

@@ -1,6 +1,5 @@
 package io.epochlog.controller.client;
 
-import java.util.function.Supplier;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.control.ControllerError;
@@ -12,16 +11,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's requests whose callbacks have not run. Confined to the state thread. */
 final class PendingRequests {
-    private final EventLoop loop; private final Supplier<String> timeoutCause;
+    private final EventLoop loop;
+    private final Supplier<String> timeoutCause;
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
     private long nextRequestId;
 
     /** {@code timeoutCause} supplies a suffix for the message of a timeout. */
- PendingRequests(EventLoop loop, Supplier<String> timeoutCause) { this.timeoutCause = timeoutCause;
+    PendingRequests(EventLoop loop, Supplier<String> timeoutCause) {
+        this.timeoutCause = timeoutCause;
         this.loop = loop;
     }
 

@@ -1,18 +1,18 @@
 package io.epochlog.controller.protocol;
 
-import io.epochlog.runtime.codec.Since;
-import org.jspecify.annotations.Nullable;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What a broker sends to a controller. The broker ID is that of the connection. */
 public sealed interface BrokerMessage {
@@ -25,7 +25,8 @@ public sealed interface BrokerMessage {
     }
 
     /** Answered with {@code Status}. It opens each connection, and is repeated whenever {@code report} changes. */
- @WireTag(1) record Ping(@Since(2) @Nullable MetadataReport report) implements BrokerMessage {}
+    @WireTag(1)
+    record Ping(@Since(2) @Nullable MetadataReport report) implements BrokerMessage {}
 
     /**
      * R2. Repeated until answered with {@code Registered} or {@code Refused}.

@@ -1,10 +1,10 @@
 package io.epochlog.controller.protocol;
 
-import io.epochlog.runtime.codec.Since;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -23,16 +23,25 @@ public sealed interface ControllerMessage {
      * @param inactiveReason why the leader of the log does not act (R16), for the operator
      */
     @WireTag(1)
-    record Status(long activationIndex, long incarnation, @Since(2) @Nullable String inactiveReason) implements ControllerMessage {
+    record Status(
+            long activationIndex,
+            long incarnation,
+            @Since(2) @Nullable String inactiveReason) implements ControllerMessage {
         public static final Status STANDBY = new Status(0, 0, null);
     }
 
     /**
- * The registration is committed, and every image from {@code imageIndex} on reflects it.
- *
- * @param diskLossIncarnation the broker's latest incarnation whose disk was empty, damaged or old; 0 if none
- */
- @WireTag(2) record Registered(int sequence, UUID clusterId, long incarnation, long imageIndex, @Since(2) long diskLossIncarnation) implements ControllerMessage {}
+     * The registration is committed, and every image from {@code imageIndex} on reflects it.
+     *
+     * @param diskLossIncarnation the broker's latest incarnation whose disk was empty, damaged or old; 0 if none
+     */
+    @WireTag(2)
+    record Registered(
+            int sequence,
+            UUID clusterId,
+            long incarnation,
+            long imageIndex,
+            @Since(2) long diskLossIncarnation) implements ControllerMessage {}
 
     /** The process must stop, unless it has since replaced {@code incarnation}, which is 0 for a refused registration. */
     @WireTag(3)
@@ -67,9 +76,13 @@ public sealed interface ControllerMessage {
     record Probe() implements ControllerMessage {}
 
     /**
- * The encoded {@link RecordList} that leads from the image at {@code previousIndex} to that at {@code index}.
- *
- * @param previousActivationId distinguishes that image from others at its index (R16)
- */
- record Delta(long previousIndex, long index, ByteBuffer records, @Since(2) long previousActivationId) {}
+     * The encoded {@link RecordList} that leads from the image at {@code previousIndex} to that at {@code index}.
+     *
+     * @param previousActivationId distinguishes that image from others at its index (R16)
+     */
+    record Delta(
+            long previousIndex,
+            long index,
+            ByteBuffer records,
+            @Since(2) long previousActivationId) {}
 }

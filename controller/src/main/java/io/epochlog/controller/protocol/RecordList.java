@@ -1,6 +1,5 @@
 package io.epochlog.controller.protocol;
 
-import java.util.stream.Gatherers;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.FeatureVersion;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -26,7 +26,7 @@ public record RecordList(List<MetadataRecord> records) {
     private static final int MIN_COMPRESSED_BYTES = 8 << 10;
 
     private static final int RECORDS_PER_PAYLOAD = 4_096;
-private static final int MAX_INFLATED_BYTES = 64 << 20;
+    private static final int MAX_INFLATED_BYTES = 64 << 20;
     private static final Codec<Payload> PAYLOAD_CODEC = Codec.deriveFrom(Payload.class);
 
     /** An encoded list, compressed if it is large: its records repeat a topic ID and a few brokers. */
@@ -44,11 +44,14 @@ private static final int MAX_INFLATED_BYTES = 64 << 20;
     }
 
     /** Returns the payloads that rebuild {@code image}, each of a bounded size. */
- public static List<ByteBuffer> encodeImage(MetadataImage image) {
- return image.toRecords().stream().gather(Gatherers.windowFixed(RECORDS_PER_PAYLOAD))
- .map(records -> new RecordList(records).encodePayload(image.getFeatureVersion())).toList(); }
+    public static List<ByteBuffer> encodeImage(MetadataImage image) {
+        return image.toRecords().stream()
+                .gather(Gatherers.windowFixed(RECORDS_PER_PAYLOAD))
+                .map(records -> new RecordList(records).encodePayload(image.getFeatureVersion()))
+                .toList();
+    }
 
- private static Payload compressRecords(ByteBuffer encoded) {
+    private static Payload compressRecords(ByteBuffer encoded) {
         if (encoded.remaining() < MIN_COMPRESSED_BYTES) {
             return new Payload(false, encoded);
         }

@@ -1,32 +1,32 @@
 package io.epochlog.controller.recovery;
 
-import io.epochlog.runtime.NodeRuntime;
-import io.epochlog.controller.protocol.RecoveryMessage;
-import io.epochlog.metadata.MetadataImage;
 import io.epochlog.controller.RecoverySnapshot;
-import io.epochlog.runtime.network.Endpoint;
-import java.util.Set;
-import java.util.UUID;
-import io.epochlog.raft.OfflineLog;
-import io.epochlog.controller.state.ControllerState;
-import io.epochlog.runtime.OperatorException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.NavigableMap;
-import java.util.List;
-import java.io.IOException;
 import io.epochlog.controller.protocol.RecordList;
-import io.epochlog.controller.state.LogEntry;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.function.Consumer;
-import io.epochlog.metadata.Generations;
-import java.util.HashSet;
-import java.nio.ByteBuffer;
-import java.util.Objects;
-import io.epochlog.metadata.BrokerQuorum;
+import io.epochlog.controller.protocol.RecoveryMessage;
 import io.epochlog.controller.protocol.RecoveryMessage.StoredImage;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.LogEntry;
+import io.epochlog.metadata.BrokerQuorum;
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.raft.OfflineLog;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.network.Endpoint;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * R16: rebuilds a stopped controller's log from the brokers' copies of the metadata. It finds the brokers, has a majority
@@ -34,139 +34,235 @@ import io.epochlog.controller.protocol.RecoveryMessage.StoredImage;
  * simply repeated. Confined to the state thread, which it blocks for disk access: nothing else runs on the node.
  */
 public final class ClusterRecovery {
- /** Images of one history are ordered by index alone. Of two branches, the one with acknowledged changes wins. */
- private static final Comparator<StoredImage> IMAGE_ORDER = Comparator.<StoredImage>comparingInt(stored -> Generations.extractFromIndex(stored.imageIndex()))
- .thenComparingLong(StoredImage::stableBarrier).thenComparingLong(StoredImage::imageIndex);
+    /** Images of one history are ordered by index alone. Of two branches, the one with acknowledged changes wins. */
+    private static final Comparator<StoredImage> IMAGE_ORDER = Comparator.<StoredImage>comparingInt(
+                    stored -> Generations.extractFromIndex(stored.imageIndex()))
+            .thenComparingLong(StoredImage::stableBarrier)
+            .thenComparingLong(StoredImage::imageIndex);
 
- private final NodeRuntime runtime;
- private final Options options;
- private final OfflineLog log;
- private final MetadataImage localImage;
- private final CompletableFuture<Result> result;
- private final Set<Map.Entry<Integer, Endpoint>> queriedNodes = new HashSet<>();
- /** The brokers that answered with an image. */
- private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
- private final Map<Integer, StoredImage> storedImages = new TreeMap<>();
+    private final NodeRuntime runtime;
+    private final Options options;
+    private final OfflineLog log;
+    private final MetadataImage localImage;
+    private final CompletableFuture<Result> result;
+    private final Set<Map.Entry<Integer, Endpoint>> queriedNodes = new HashSet<>();
+    /** The brokers that answered with an image. */
+    private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
 
- private ClusterRecovery(NodeRuntime runtime, Options options, CompletableFuture<Result> result) throws IOException { this.result = result;
- this.runtime = runtime;
- this.options = options;
- log = new OfflineLog(runtime.disk(), runtime.nodeId(), options.controllers());
- ControllerState state = log.getSnapshot().hasRemaining() ? ControllerState.restoreFrom(log.getSnapshot()) : new ControllerState();
- NavigableMap<Long, ByteBuffer> entries = log.listEntries();
- // A controller appends an entry only after the previous one has committed, so only the last can be uncommitted.
- entries.pollLastEntry();
- entries.forEach((index, bytes) -> state.replayRecords(index, LogEntry.decodeEntry(bytes).records()));
- localImage = state.getImage();
- }
+    private final Map<Integer, StoredImage> storedImages = new TreeMap<>();
 
- /** Any thread may call this. The result fails with {@link OperatorException} if the recovery is not possible now. */
- public static CompletableFuture<Result> recoverMetadata(NodeRuntime runtime, Options options) {
- CompletableFuture<Result> result = new CompletableFuture<>();
- runtime.loop().execute(() -> {
- try {
- ClusterRecovery recovery = new ClusterRecovery(runtime, options, result);
- recovery.discoverBrokers(recovery.listKnownNodes());
- } catch (IOException e) { result.completeExceptionally(describeDiskFailure(e));
- } catch (OperatorException e) { result.completeExceptionally(e); }
- });
- return result; }
+    private ClusterRecovery(NodeRuntime runtime, Options options, CompletableFuture<Result> result) throws IOException {
+        this.result = result;
+        this.runtime = runtime;
+        this.options = options;
+        log = new OfflineLog(runtime.disk(), runtime.nodeId(), options.controllers());
+        ControllerState state = log.getSnapshot().hasRemaining()
+                ? ControllerState.restoreFrom(log.getSnapshot())
+                : new ControllerState();
+        NavigableMap<Long, ByteBuffer> entries = log.listEntries();
+        // A controller appends an entry only after the previous one has committed, so only the last can be uncommitted.
+        entries.pollLastEntry();
+        entries.forEach((index, bytes) ->
+                state.replayRecords(index, LogEntry.decodeEntry(bytes).records()));
+        localImage = state.getImage();
+    }
 
- private static OperatorException describeDiskFailure(IOException cause) { return new OperatorException("cannot access the controller's data directory: " + cause.getMessage(), cause); }
+    /** Any thread may call this. The result fails with {@link OperatorException} if the recovery is not possible now. */
+    public static CompletableFuture<Result> recoverMetadata(NodeRuntime runtime, Options options) {
+        CompletableFuture<Result> result = new CompletableFuture<>();
+        runtime.loop().execute(() -> {
+            try {
+                ClusterRecovery recovery = new ClusterRecovery(runtime, options, result);
+                recovery.discoverBrokers(recovery.listKnownNodes());
+            } catch (IOException e) {
+                result.completeExceptionally(describeDiskFailure(e));
+            } catch (OperatorException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
 
- private Map<Integer, Endpoint> listKnownNodes() {
- Map<Integer, Endpoint> nodes = new TreeMap<>(options.controllers());
- nodes.remove(runtime.nodeId());
- localImage.getBrokers().forEach(broker -> nodes.put(broker.identity().brokerId(), broker.profile().peerEndpoint()));
- nodes.putAll(options.brokers());
- return nodes; }
+    private static OperatorException describeDiskFailure(IOException cause) {
+        return new OperatorException("cannot access the controller's data directory: " + cause.getMessage(), cause);
+    }
 
- /** Repeats until the newest image names no further broker. */
- private void discoverBrokers(Map<Integer, Endpoint> nodes) {
- nodes.forEach((nodeId, endpoint) -> queriedNodes.add(Map.entry(nodeId, endpoint)));
- queryNodes(nodes, new RecoveryMessage.Query(0, false), answers -> {
- storedImages.putAll(answers);
- answers.keySet().forEach(brokerId -> endpoints.put(brokerId, Objects.requireNonNull(nodes.get(brokerId))));
- checkAnswers();
- Map<Integer, Endpoint> remainingNodes = new TreeMap<>(selectNewest().getValue().brokerEndpoints());
- remainingNodes.entrySet().removeIf(node -> endpoints.containsKey(node.getKey()) || queriedNodes.contains(node));
- if (remainingNodes.isEmpty()) { checkMajority("answered with a copy of the metadata"); collectPromises(); } else { discoverBrokers(remainingNodes); }
- }); }
+    private Map<Integer, Endpoint> listKnownNodes() {
+        Map<Integer, Endpoint> nodes = new TreeMap<>(options.controllers());
+        nodes.remove(runtime.nodeId());
+        localImage
+                .getBrokers()
+                .forEach(broker ->
+                        nodes.put(broker.identity().brokerId(), broker.profile().peerEndpoint()));
+        nodes.putAll(options.brokers());
+        return nodes;
+    }
 
- /** A broker that has promised takes no further change from the old controllers, so none can become stable unseen. */
- private void collectPromises() {
- int generation = 1 + storedImages.values().stream().mapToInt(StoredImage::highestGeneration).reduce(localImage.getGeneration(), Math::max);
- if (generation > Generations.MAX_GENERATION) { throw new OperatorException("generation=" + generation + " exceeds the limit of " + Generations.MAX_GENERATION); }
- queryNodes(endpoints, new RecoveryMessage.Query(generation, false), answers -> {
- answers.values().removeIf(answer -> !answer.promised());
- if (answers.isEmpty()) { throw new OperatorException("no broker persisted generation=" + generation + "; run the command again, on one controller only"); }
- storedImages.clear();
- storedImages.putAll(answers);
- checkMajority("persisted generation=" + generation);
- fetchImage(generation, selectNewest().getKey(), selectNewest().getValue().imageIndex());
- }); }
+    /** Repeats until the newest image names no further broker. */
+    private void discoverBrokers(Map<Integer, Endpoint> nodes) {
+        nodes.forEach((nodeId, endpoint) -> queriedNodes.add(Map.entry(nodeId, endpoint)));
+        queryNodes(nodes, new RecoveryMessage.Query(0, false), answers -> {
+            storedImages.putAll(answers);
+            answers.keySet().forEach(brokerId -> endpoints.put(brokerId, Objects.requireNonNull(nodes.get(brokerId))));
+            checkAnswers();
+            Map<Integer, Endpoint> remainingNodes =
+                    new TreeMap<>(selectNewest().getValue().brokerEndpoints());
+            remainingNodes
+                    .entrySet()
+                    .removeIf(node -> endpoints.containsKey(node.getKey()) || queriedNodes.contains(node));
+            if (remainingNodes.isEmpty()) {
+                checkMajority("answered with a copy of the metadata");
+                collectPromises();
+            } else {
+                discoverBrokers(remainingNodes);
+            }
+        });
+    }
 
- private void fetchImage(int generation, int brokerId, long imageIndex) {
- queryNodes(Map.of(brokerId, Objects.requireNonNull(endpoints.get(brokerId))), new RecoveryMessage.Query(0, true), answers -> {
- StoredImage answer = answers.get(brokerId);
- if (answer == null || answer.imageIndex() != imageIndex) { throw new OperatorException("brokerId=" + brokerId + " did not send its metadata; run the command again"); }
- MetadataImage image = MetadataImage.EMPTY;
- for (ByteBuffer payload : answer.recordLists()) { image = image.applyRecords(imageIndex, RecordList.decodePayload(payload).records()); }
- // Without the lost brokers, the others can lack acknowledged changes that this controller still has.
- boolean localImageNewer = !options.lostBrokerIds().isEmpty() && localImage.getGeneration() == image.getGeneration() && localImage.descendsFrom(image);
- installImage(generation, localImageNewer ? runtime.nodeId() : brokerId, localImageNewer ? localImage : image);
- }); }
+    /** A broker that has promised takes no further change from the old controllers, so none can become stable unseen. */
+    private void collectPromises() {
+        int generation = 1
+                + storedImages.values().stream()
+                        .mapToInt(StoredImage::highestGeneration)
+                        .reduce(localImage.getGeneration(), Math::max);
+        if (generation > Generations.MAX_GENERATION) {
+            throw new OperatorException(
+                    "generation=" + generation + " exceeds the limit of " + Generations.MAX_GENERATION);
+        }
+        queryNodes(endpoints, new RecoveryMessage.Query(generation, false), answers -> {
+            answers.values().removeIf(answer -> !answer.promised());
+            if (answers.isEmpty()) {
+                throw new OperatorException("no broker persisted generation=" + generation
+                        + "; run the command again, on one controller only");
+            }
+            storedImages.clear();
+            storedImages.putAll(answers);
+            checkMajority("persisted generation=" + generation);
+            fetchImage(
+                    generation,
+                    selectNewest().getKey(),
+                    selectNewest().getValue().imageIndex());
+        });
+    }
 
- private void installImage(int generation, int sourceNodeId, MetadataImage image) {
- try {
- log.installSnapshot(Generations.getFirstEpoch(generation), Generations.getFirstIndex(generation), RecoverySnapshot.encodeSnapshot(image, generation, options.lostBrokerIds()));
- } catch (IOException e) { throw describeDiskFailure(e); }
- List<Integer> absentIds = image.getBrokers().stream().map(broker -> broker.identity().brokerId()).filter(brokerId -> !storedImages.containsKey(brokerId)).toList();
- result.complete(new Result(generation, sourceNodeId, image, absentIds));
- }
+    private void fetchImage(int generation, int brokerId, long imageIndex) {
+        queryNodes(
+                Map.of(brokerId, Objects.requireNonNull(endpoints.get(brokerId))),
+                new RecoveryMessage.Query(0, true),
+                answers -> {
+                    StoredImage answer = answers.get(brokerId);
+                    if (answer == null || answer.imageIndex() != imageIndex) {
+                        throw new OperatorException(
+                                "brokerId=" + brokerId + " did not send its metadata; run the command again");
+                    }
+                    MetadataImage image = MetadataImage.EMPTY;
+                    for (ByteBuffer payload : answer.recordLists()) {
+                        image = image.applyRecords(
+                                imageIndex, RecordList.decodePayload(payload).records());
+                    }
+                    // Without the lost brokers, the others can lack acknowledged changes that this controller still
+                    // has.
+                    boolean localImageNewer = !options.lostBrokerIds().isEmpty()
+                            && localImage.getGeneration() == image.getGeneration()
+                            && localImage.descendsFrom(image);
+                    installImage(
+                            generation,
+                            localImageNewer ? runtime.nodeId() : brokerId,
+                            localImageNewer ? localImage : image);
+                });
+    }
 
- private void checkAnswers() {
- if (storedImages.isEmpty()) {
- throw new OperatorException("no broker answered with a copy of the metadata. Start the brokers, and name at least one with --brokers ID@HOST:PEER_PORT."
- + " They must list node.id=" + runtime.nodeId() + " in their setting controllers, and they keep a copy only from feature version 2 on"); }
- UUID clusterId = Objects.requireNonNullElse(localImage.getClusterId(), selectNewest().getValue().clusterId());
- storedImages.forEach((brokerId, stored) -> {
- if (!stored.clusterId().equals(clusterId)) {
- throw new OperatorException("brokerId=" + brokerId + " belongs to clusterId=" + stored.clusterId() + ", but "
- + (localImage.getClusterId() != null ? "this controller's data directory" : "brokerId=" + selectNewest().getKey()) + " belongs to clusterId=" + clusterId); }
- if (options.lostBrokerIds().contains(brokerId)) { throw new OperatorException("brokerId=" + brokerId + " is named in --lost-brokers, but it runs and has its metadata"); }
- }); }
+    private void installImage(int generation, int sourceNodeId, MetadataImage image) {
+        try {
+            log.installSnapshot(
+                    Generations.getFirstEpoch(generation),
+                    Generations.getFirstIndex(generation),
+                    RecoverySnapshot.encodeSnapshot(image, generation, options.lostBrokerIds()));
+        } catch (IOException e) {
+            throw describeDiskFailure(e);
+        }
+        List<Integer> absentIds = image.getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .filter(brokerId -> !storedImages.containsKey(brokerId))
+                .toList();
+        result.complete(new Result(generation, sourceNodeId, image, absentIds));
+    }
 
- private void checkMajority(String action) {
- BrokerQuorum quorum = selectNewest().getValue().quorum().removeMembers(options.lostBrokerIds()::contains);
- if (!quorum.hasMajority(storedImages::containsKey)) {
- throw new OperatorException("a recovery needs a majority of brokers " + quorum.listBrokerIds() + ", but only " + storedImages.keySet() + " " + action
- + ". Start the others or, if their disks are lost, name them with --lost-brokers; then run the command again"); } }
+    private void checkAnswers() {
+        if (storedImages.isEmpty()) {
+            throw new OperatorException(
+                    "no broker answered with a copy of the metadata. Start the brokers, and name at least one with --brokers ID@HOST:PEER_PORT."
+                            + " They must list node.id=" + runtime.nodeId()
+                            + " in their setting controllers, and they keep a copy only from feature version 2 on");
+        }
+        UUID clusterId = Objects.requireNonNullElse(
+                localImage.getClusterId(), selectNewest().getValue().clusterId());
+        storedImages.forEach((brokerId, stored) -> {
+            if (!stored.clusterId().equals(clusterId)) {
+                throw new OperatorException(
+                        "brokerId=" + brokerId + " belongs to clusterId=" + stored.clusterId() + ", but "
+                                + (localImage.getClusterId() != null
+                                        ? "this controller's data directory"
+                                        : "brokerId=" + selectNewest().getKey())
+                                + " belongs to clusterId=" + clusterId);
+            }
+            if (options.lostBrokerIds().contains(brokerId)) {
+                throw new OperatorException(
+                        "brokerId=" + brokerId + " is named in --lost-brokers, but it runs and has its metadata");
+            }
+        });
+    }
 
- private Map.Entry<Integer, StoredImage> selectNewest() { return Collections.max(storedImages.entrySet(), Map.Entry.comparingByValue(IMAGE_ORDER)); }
+    private void checkMajority(String action) {
+        BrokerQuorum quorum = selectNewest().getValue().quorum().removeMembers(options.lostBrokerIds()::contains);
+        if (!quorum.hasMajority(storedImages::containsKey)) {
+            throw new OperatorException(
+                    "a recovery needs a majority of brokers " + quorum.listBrokerIds() + ", but only "
+                            + storedImages.keySet() + " " + action
+                            + ". Start the others or, if their disks are lost, name them with --lost-brokers; then run the command again");
+        }
+    }
 
- private void queryNodes(Map<Integer, Endpoint> nodes, RecoveryMessage.Query query, Consumer<Map<Integer, StoredImage>> nextStep) {
- QueryRound.queryNodes(runtime, nodes, query, options.timeoutMs(), answers -> {
- try { nextStep.accept(selectStoredImages(answers)); } catch (OperatorException e) { result.completeExceptionally(e); }
- }); }
+    private Map.Entry<Integer, StoredImage> selectNewest() {
+        return Collections.max(storedImages.entrySet(), Map.Entry.comparingByValue(IMAGE_ORDER));
+    }
 
- private static Map<Integer, StoredImage> selectStoredImages(Map<Integer, RecoveryMessage> answers) {
- Map<Integer, StoredImage> images = new TreeMap<>();
- answers.forEach((nodeId, answer) -> {
- if (answer instanceof StoredImage stored) { images.put(nodeId, stored); }
- else if (answer instanceof RecoveryMessage.ControllerRunning) { throw new OperatorException("controller " + nodeId + " is running; stop all controllers first"); }
- });
- return images; }
+    private void queryNodes(
+            Map<Integer, Endpoint> nodes, RecoveryMessage.Query query, Consumer<Map<Integer, StoredImage>> nextStep) {
+        QueryRound.queryNodes(runtime, nodes, query, options.timeoutMs(), answers -> {
+            try {
+                nextStep.accept(selectStoredImages(answers));
+            } catch (OperatorException e) {
+                result.completeExceptionally(e);
+            }
+        });
+    }
 
- /**
- * The operator's input.
- *
- * @param brokers peer endpoints by node ID; one suffices, and none if the controller's own log names a running broker
- * @param lostBrokerIds brokers whose disks are gone, and that therefore leave the majority
- * @param timeoutMs how long each step waits for the nodes to answer
- */
- public record Options(Map<Integer, Endpoint> controllers, Map<Integer, Endpoint> brokers, Set<Integer> lostBrokerIds, long timeoutMs) {}
+    private static Map<Integer, StoredImage> selectStoredImages(Map<Integer, RecoveryMessage> answers) {
+        Map<Integer, StoredImage> images = new TreeMap<>();
+        answers.forEach((nodeId, answer) -> {
+            if (answer instanceof StoredImage stored) {
+                images.put(nodeId, stored);
+            } else if (answer instanceof RecoveryMessage.ControllerRunning) {
+                throw new OperatorException("controller " + nodeId + " is running; stop all controllers first");
+            }
+        });
+        return images;
+    }
 
- /** {@code image} came from {@code sourceNodeId}, and {@code absentBrokerIds} took no part. */
- public record Result(int generation, int sourceNodeId, MetadataImage image, List<Integer> absentBrokerIds) {}
+    /**
+     * The operator's input.
+     *
+     * @param brokers peer endpoints by node ID; one suffices, and none if the controller's own log names a running broker
+     * @param lostBrokerIds brokers whose disks are gone, and that therefore leave the majority
+     * @param timeoutMs how long each step waits for the nodes to answer
+     */
+    public record Options(
+            Map<Integer, Endpoint> controllers,
+            Map<Integer, Endpoint> brokers,
+            Set<Integer> lostBrokerIds,
+            long timeoutMs) {}
+
+    /** {@code image} came from {@code sourceNodeId}, and {@code absentBrokerIds} took no part. */
+    public record Result(int generation, int sourceNodeId, MetadataImage image, List<Integer> absentBrokerIds) {}
 }

@@ -1,9 +1,9 @@
 package io.epochlog.controller.state;
 
-import io.epochlog.runtime.codec.Since;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -35,7 +35,8 @@ public sealed interface ControllerRecord {
     @WireTag(7)
     record PutLineage(PartitionId partitionId, ByteBuffer entries) implements ControllerRecord {}
 
-
- /** R16: a broker refused this log, so no controller acts on it again. */
- @WireTag(100) @Since(2) record Halt(String reason) implements ControllerRecord {}
+    /** R16: a broker refused this log, so no controller acts on it again. */
+    @WireTag(100)
+    @Since(2)
+    record Halt(String reason) implements ControllerRecord {}
 }

@@ -40,10 +40,10 @@ public final class ControllerState {
 
     private PSortedMap<PartitionId, List<Integer>> originalReplicas = TreePMap.empty();
     /** The barrier that each partition's creation, forced election or reassignment target waits for (R16). */
- private PSortedMap<PartitionId, Long> awaitedBarriers = TreePMap.empty();
+    private PSortedMap<PartitionId, Long> awaitedBarriers = TreePMap.empty();
 
- private @Nullable String haltReason;
- private long lineageBytes;
+    private @Nullable String haltReason;
+    private long lineageBytes;
     private long nextProducerId;
     private int firstEpoch;
 
@@ -65,7 +65,9 @@ public final class ControllerState {
         copy.lineageBytes = lineageBytes;
         copy.originalReplicas = originalReplicas;
         copy.nextProducerId = nextProducerId;
-        copy.firstEpoch = firstEpoch; copy.awaitedBarriers = awaitedBarriers; copy.haltReason = haltReason;
+        copy.firstEpoch = firstEpoch;
+        copy.awaitedBarriers = awaitedBarriers;
+        copy.haltReason = haltReason;
         return copy;
     }
 
@@ -87,7 +89,10 @@ public final class ControllerState {
         originalReplicas.forEach(
                 (partitionId, value) -> records.add(new ControllerRecord.PutOriginalReplicas(partitionId, value)));
         records.add(new ControllerRecord.SetNextProducerId(nextProducerId));
-        records.add(new ControllerRecord.SetFirstEpoch(firstEpoch)); if (haltReason != null) { records.add(new ControllerRecord.Halt(haltReason)); }
+        records.add(new ControllerRecord.SetFirstEpoch(firstEpoch));
+        if (haltReason != null) {
+            records.add(new ControllerRecord.Halt(haltReason));
+        }
         return new LogEntry(image.getIndex(), records).encodeEntry(image.getFeatureVersion());
     }
 
@@ -146,10 +151,14 @@ public final class ControllerState {
         return firstEpoch;
     }
 
- public @Nullable String getHaltReason() { return haltReason; }
+    public @Nullable String getHaltReason() {
+        return haltReason;
+    }
 
- /** R16: returns whether a recovery could still undo the partition's creation, forced election or target. */
- public boolean isAwaitingBarrier(PartitionId partitionId) { return awaitedBarriers.containsKey(partitionId); }
+    /** R16: returns whether a recovery could still undo the partition's creation, forced election or target. */
+    public boolean isAwaitingBarrier(PartitionId partitionId) {
+        return awaitedBarriers.containsKey(partitionId);
+    }
 
     /** Applies records of the log entry at {@code index}. Many records in one call cost less than one in each. */
     public void replayRecords(long index, List<? extends ControllerRecord> records) {
@@ -171,7 +180,8 @@ public final class ControllerState {
             case ControllerRecord.PutWalPosition(int brokerId, WalPosition position) ->
                 walPositions = walPositions.plus(brokerId, position);
             case ControllerRecord.SetNextProducerId(long producerId) -> nextProducerId = producerId;
-            case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch; case ControllerRecord.Halt(String reason) -> haltReason = reason;
+            case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch;
+            case ControllerRecord.Halt(String reason) -> haltReason = reason;
             case ControllerRecord.PutOriginalReplicas(PartitionId partitionId, List<Integer> replicas) ->
                 originalReplicas = replicas.isEmpty()
                         ? originalReplicas.minus(partitionId)
@@ -197,16 +207,25 @@ public final class ControllerState {
             PartitionState before = image.findPartition(partitionId);
             checkTransition(partitionId, before, after);
             indexUpdate.addChange(partitionId, before, after);
- // A snapshot does not say which partitions its last barrier concerns, so all of them wait.
- if (!image.getHistory().isStable() && (before == null || before.lastForcedEpoch() != after.lastForcedEpoch() || !before.targetReplicas().equals(after.targetReplicas()))) {
- awaitedBarriers = awaitedBarriers.plus(partitionId, image.getHistory().lastBarrier()); }
+            // A snapshot does not say which partitions its last barrier concerns, so all of them wait.
+            if (!image.getHistory().isStable()
+                    && (before == null
+                            || before.lastForcedEpoch() != after.lastForcedEpoch()
+                            || !before.targetReplicas().equals(after.targetReplicas()))) {
+                awaitedBarriers =
+                        awaitedBarriers.plus(partitionId, image.getHistory().lastBarrier());
+            }
             if (after.lastStart() != null
                     && (before == null || !after.lastStart().equals(before.lastStart()))) {
                 putLineage(partitionId, getLineage(partitionId).addEntry(after.lastStart()));
             }
-        } else if (change instanceof MetadataRecord.SetBarriers barriers && barriers.stableBarrier() > image.getHistory().stableBarrier()) {
- awaitedBarriers = awaitedBarriers.minusAll(awaitedBarriers.entrySet().stream().filter(entry -> entry.getValue() <= barriers.stableBarrier()).map(Map.Entry::getKey).toList());
- } else if (change instanceof MetadataRecord.RemoveTopic(UUID topicId)) {
+        } else if (change instanceof MetadataRecord.SetBarriers barriers
+                && barriers.stableBarrier() > image.getHistory().stableBarrier()) {
+            awaitedBarriers = awaitedBarriers.minusAll(awaitedBarriers.entrySet().stream()
+                    .filter(entry -> entry.getValue() <= barriers.stableBarrier())
+                    .map(Map.Entry::getKey)
+                    .toList());
+        } else if (change instanceof MetadataRecord.RemoveTopic(UUID topicId)) {
             Topic topic = image.findTopic(topicId);
             for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
                 PartitionId partitionId = new PartitionId(topicId, index);

@@ -1,9 +1,9 @@
 package io.epochlog.metadata.control;
 
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.metadata.PartitionId;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +35,16 @@ public interface ControllerChannel {
      */
     long getLastConfirmationMs();
 
+    /**
+     * R16: runs {@code task} once no recovery can undo the operators' changes in the current image, inside this call if that
+     * is so already. Whatever deletes data because of the metadata waits for this. A recovery drops waiting tasks.
+     */
+    default void awaitStableMetadata(Runnable task) {
+        task.run();
+    }
 
- /**
- * R16: runs {@code task} once no recovery can undo the operators' changes in the current image, inside this call if that
- * is so already. Whatever deletes data because of the metadata waits for this. A recovery drops waiting tasks.
- */
- default void awaitStableMetadata(Runnable task) { task.run(); }
-
- /** R16: returns whether the local log lost data and has not rejoined the ISR since. */
- default boolean isLogLost(PartitionId partitionId) { return false; }
+    /** R16: returns whether the local log lost data and has not rejoined the ISR since. */
+    default boolean isLogLost(PartitionId partitionId) {
+        return false;
+    }
 }

@@ -1,8 +1,8 @@
 package io.epochlog.metadata.control;
 
-import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.runtime.codec.Since;
@@ -130,6 +130,8 @@ public sealed interface ControllerRequest {
     @Since(2)
     record CancelDecommission(int brokerId) implements ControllerRequest {}
 
- /** R16: adds the epochs that the sender's logs hold to the lineages, which a recovered image lacks. */
- @WireTag(100) @Since(2) record RestoreLineages(Map<PartitionId, List<LineageEntry>> entriesByPartition) implements ControllerRequest {}
+    /** R16: adds the epochs that the sender's logs hold to the lineages, which a recovered image lacks. */
+    @WireTag(100)
+    @Since(2)
+    record RestoreLineages(Map<PartitionId, List<LineageEntry>> entriesByPartition) implements ControllerRequest {}
 }

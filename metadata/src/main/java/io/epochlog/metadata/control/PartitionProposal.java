@@ -1,6 +1,5 @@
 package io.epochlog.metadata.control;
 
-import io.epochlog.runtime.codec.Since;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
@@ -33,11 +32,16 @@ public sealed interface PartitionProposal {
             implements PartitionProposal {}
 
     /**
- * R8. The sender's durable position, which cannot change while the leaderless {@code epoch} lasts.
- *
- * @param logLost whether the log lost data and has not rejoined the ISR since (R16)
- */
- @WireTag(3) record ReportPosition(PartitionId partitionId, int epoch, LogPosition position, @Since(2) boolean logLost) implements PartitionProposal {}
+     * R8. The sender's durable position, which cannot change while the leaderless {@code epoch} lasts.
+     *
+     * @param logLost whether the log lost data and has not rejoined the ISR since (R16)
+     */
+    @WireTag(3)
+    record ReportPosition(
+            PartitionId partitionId,
+            int epoch,
+            LogPosition position,
+            @Since(2) boolean logLost) implements PartitionProposal {}
 
     /** The leader of {@code epoch} reaches none of its followers or has a full disk, and asks that another live ISR member lead. */
     @WireTag(4)

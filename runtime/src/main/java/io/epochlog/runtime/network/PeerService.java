@@ -10,6 +10,6 @@ public enum PeerService {
     METADATA,
     /** Follower to leader. */
     REPLICATION,
- /** The command {@code cluster recover}, in the name of a controller, to any node. */
- RECOVERY
+    /** The command {@code cluster recover}, in the name of a controller, to any node. */
+    RECOVERY
 }

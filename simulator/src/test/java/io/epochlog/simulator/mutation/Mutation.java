@@ -48,16 +48,26 @@ enum Mutation {
     R8_FIRST_REPORT_WINS(Patch.overrideResult("controller.RecoveryElections#handleReport -> isDecidable", true)),
     R8_LONGEST_LOG_WINS(Patch.redirectCall("controller.RecoveryElections#selectHighest -> max", "selectLongest")),
     R8_LOST_DISK_STAYS_CREDIBLE(Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false)),
-    R11_EXPIRY_WITHOUT_CONFIRMATION(
-            Patch.redirectCall("replication.RetentionTask#confirmExpiries -> refreshMetadata", "confirmWithoutRequest")),
+    R11_EXPIRY_WITHOUT_CONFIRMATION(Patch.redirectCall(
+            "replication.RetentionTask#confirmExpiries -> refreshMetadata", "confirmWithoutRequest")),
     R11_AGE_BY_OWN_CLOCK(
             Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
+    R16_RESTORED_CONTROLLERS_ACT(
+            Patch.overrideResult("controller.protocol.MetadataReport#refusesImage -> equals", false),
+            Patch.replaceCall(
+                    "controller.BrokerSession#checkCompatibility -> getIndex",
+                    (code, _) -> code.pop().loadConstant(Long.MAX_VALUE))),
+    R16_REPLY_BEFORE_BROKERS_PERSIST(
+            Patch.overrideResult("controller.BarrierTracker#executeRequest -> needsBarrier", false)),
+    R16_PRODUCER_IDS_WITHOUT_GENERATION(Patch.replaceCall(
+            "controller.RecoverySnapshot#encodeSnapshot -> getFirstProducerId",
+            (code, _) -> code.pop().lconst_0())),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
             Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
     DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(
             Patch.redirectCall("replication.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),
     FORCED_ELECTION_REUSES_OFFSETS(
-            Patch.redirectCall("controller.PartitionTransitions#changeLeader -> addGap", "addNoGap")),
+            Patch.redirectCall("controller.PartitionTransitions#beginEpoch -> addGap", "addNoGap")),
     FORCED_LEADER_KEEPS_DIVERGED_TAIL(
             Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false)),
     DIVERGED_POSITION_IS_NOT_WITHHELD(

@@ -1,6 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -15,14 +14,15 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenarios of R8, R10 and R12 on a whole cluster. */
 final class ClusterRulesTest {
     /** The trial in which Kafka 4.4 lost acknowledged records. */
     @ParameterizedTest(name = "diskIsRolledBack={0}, controllersAreKilled={1}")
- @CsvSource({"false, false", "false, true", "true, false", "true, true"})
- void r08OlderDiskReturnsFirstAfterAllBrokersAreKilled(boolean diskIsRolledBack, boolean controllersAreKilled) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void r08OlderDiskReturnsFirstAfterAllBrokersAreKilled(boolean diskIsRolledBack, boolean controllersAreKilled) {
         ClusterScenario scenario = new ClusterScenario();
         scenario.commitRecords(A, 50);
         SimulatedDisk.Snapshot diskAtOffset50 = scenario.getNode(C).getDisk().captureSnapshot();
@@ -30,16 +30,21 @@ final class ClusterRulesTest {
             scenario.getNode(C).kill();
         }
         scenario.commitRecords(A, 50);
-        (controllersAreKilled ? scenario.cluster.listNodeIds() : scenario.cluster.getBrokerIds()).forEach(nodeId -> scenario.getNode(nodeId).kill()); if (diskIsRolledBack) {
+        (controllersAreKilled ? scenario.cluster.listNodeIds() : scenario.cluster.getBrokerIds())
+                .forEach(nodeId -> scenario.getNode(nodeId).kill());
+        if (diskIsRolledBack) {
             scenario.getNode(C).getDisk().restoreSnapshot(diskAtOffset50);
         }
 
         SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
-        scenario.cluster.startNode(C); scenario.runForMs(30_000);
- // R16: restarted controllers register no broker until a majority has confirmed their log.
- assertThat(scenario.getBroker(C).node().isServing()).isEqualTo(!controllersAreKilled);
-        scenario.awaitLog("1:[0,50)", C); assertThat(scenario.getLeaderId()).isEqualTo(controllersAreKilled ? A : -1);
-        assertThat(scenario.sendRecords(C, 1).receiveProduceResult()).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+        scenario.cluster.startNode(C);
+        scenario.runForMs(30_000);
+        // R16: restarted controllers register no broker until a majority has confirmed their log.
+        assertThat(scenario.getBroker(C).node().isServing()).isEqualTo(!controllersAreKilled);
+        scenario.awaitLog("1:[0,50)", C);
+        assertThat(scenario.getLeaderId()).isEqualTo(controllersAreKilled ? A : -1);
+        assertThat(scenario.sendRecords(C, 1).receiveProduceResult())
+                .isEqualTo(controllersAreKilled ? "disconnected" : "NOT_LEADER_OR_FOLLOWER");
 
         scenario.startBrokers(A, B);
         scenario.waitUntil(scenario.cluster::isHealthy);
