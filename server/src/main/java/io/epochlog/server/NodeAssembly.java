@@ -1,5 +1,6 @@
 package io.epochlog.server;
 
+import io.epochlog.server.os.NativeCodecs;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
@@ -142,6 +143,7 @@ final class NodeAssembly {
                         .withBrokerConfig(config.getEntries())
                         .withSecurity(security.settings()));
         checkKafkaPortIsFree();
+        NativeCodecs.loadCodecs(config.getDataDirectory());
         BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
         startedBroker = broker;
         CompilerThreads.lowerPriority();

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.List;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
@@ -22,9 +23,9 @@ public final class CompressionCodecs {
 
     private CompressionCodecs() {}
 
-    /** Loads all codecs now, since unpacking their libraries could fail later on a full disk. */
-    public static void loadCodecs() {
-        for (CompressionType type : CompressionType.values()) {
+    /** Loads the codecs that have no Java implementation. */
+    public static void loadNativeCodecs() {
+        for (CompressionType type : List.of(CompressionType.SNAPPY, CompressionType.ZSTD)) {
             CODECS.computeIfAbsent(type, CompressionCodecs::loadCodec);
         }
     }

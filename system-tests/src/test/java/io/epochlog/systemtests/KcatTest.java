@@ -93,6 +93,18 @@ class KcatTest {
                 .isTrue();
     }
 
+    @Test
+    void storesRecordsSentWithAcksZero() throws Exception {
+        String topic = clients.createTopic("kcat-acks-0", 1);
+        List<String> lines = createLines("unacknowledged", 5_000);
+        // Without responses, the producer would not learn that the leader is still starting.
+        assertThat(readLines(topic)).isEmpty();
+        produceLines(topic, lines, "-X", "acks=0", "-X", "batch.num.messages=10").assertSuccess();
+        Polling.waitUntil(StockClients.TIMEOUT, () -> readLines(topic).size() >= lines.size());
+        assertThat(readLines(topic).size()).isEqualTo(lines.size());
+        assertThat(readLines(topic)).isEqualTo(lines);
+    }
+
     private static List<String> createLines(String prefix, int lineCount) {
         return IntStream.range(0, lineCount)
                 .mapToObj(index -> "container-" + index + ":" + prefix + "-" + index + "-" + "x".repeat(200))

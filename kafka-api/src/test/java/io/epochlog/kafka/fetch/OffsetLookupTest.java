@@ -1,5 +1,14 @@
 package io.epochlog.kafka.fetch;
 
+import java.util.Map;
+import java.util.List;
+import java.util.stream.LongStream;
+import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.TopicConfig;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.Requests;
@@ -48,6 +57,46 @@ class OffsetLookupTest {
             assertThat(result.offset()).isEqualTo(expectedOffset);
             assertThat(result.leaderEpoch()).isEqualTo(version >= 4 ? expectedEpoch : -1);
         }
+    }
+
+    @ParameterizedTest(name = "laterBytes={0}")
+    @CsvSource({"10", "50000"})
+    void skipsStoredTimestampsThatAreTooFarAhead(int laterBytes) {
+        long invalidMs = SimulatedNode.WALL_CLOCK_ORIGIN_MS * 1_000;
+        setTopicSettings(Map.of("message.timestamp.after.max.ms", String.valueOf(Long.MAX_VALUE)));
+        produceTimestamps(1, 1, invalidMs);
+        produceTimestamps(2, 1, 10, invalidMs, 20);
+        client.produceRecords(topic, 0, 0, 10, laterBytes);
+        assertThat(findOffset(15)).isZero();
+        setTopicSettings(Map.of());
+        assertThat(LongStream.of(5, 15, 1_003, 2_000, invalidMs, -3).map(this::findOffset)).containsExactly(1L, 3L, 7L, -1L, 0L, 0L);
+    }
+
+    @Test
+    void boundsSearchThroughInvalidTimestamps() {
+        setTopicSettings(Map.of("message.timestamp.after.max.ms", String.valueOf(Long.MAX_VALUE)));
+        for (int producerId = 100; producerId < 120; producerId++) {
+            produceTimestamps(producerId, 16 << 20, Long.MAX_VALUE);
+        }
+        setTopicSettings(Map.of());
+        assertThat(findOffset(5)).isEqualTo(15);
+    }
+
+    private void produceTimestamps(long producerId, int valueBytes, long... timestampsMs) {
+        SimpleRecord[] records = LongStream.of(timestampsMs).mapToObj(timestampMs -> new SimpleRecord(timestampMs, new byte[valueBytes])).toArray(SimpleRecord[]::new);
+        assertThat(client.produceBatch(topic, 0, MemoryRecords.withIdempotentRecords(Compression.zstd().build(), producerId, (short) 0, 0, records)).errorCode()).isZero();
+    }
+
+    private void setTopicSettings(Map<String, String> settings) {
+        cluster.controller.commitRecords(List.of(new MetadataRecord.PutTopic(topic.id(), topic.name(), new TopicConfig(settings))));
+        cluster.simulation.runForMs(50);
+    }
+
+    private long findOffset(long timestampMs) {
+        client.sendRequest(Requests.createListOffsets(topic, timestampMs));
+        ListOffsetsPartitionResponse result = receiveOffset(client);
+        assertThat(result.errorCode()).isZero();
+        return result.offset();
     }
 
     @Test

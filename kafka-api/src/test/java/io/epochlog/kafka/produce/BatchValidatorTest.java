@@ -1,5 +1,7 @@
 package io.epochlog.kafka.produce;
 
+import java.io.IOException;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -126,6 +128,21 @@ class BatchValidatorTest {
             assertThat(accepted).extracting(record -> record.offset()).containsExactly(0L, 1L, 2L);
         }
         assertThat(refusedCount).isBetween(300, 2_900);
+    }
+
+    /** A decoder that recursed for each empty frame would overflow the stack. */
+    @ParameterizedTest
+    @EnumSource(value = CompressionType.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+    void refusesBatchOfEmptyFrames(CompressionType type) throws IOException {
+        ByteBufferOutputStream output = new ByteBufferOutputStream(64);
+        Compression.of(type).build().wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2).close();
+        ByteBuffer frame = output.buffer().flip();
+        ByteBuffer batch = ByteBuffer.allocate(4 << 20).put(createBatch(type, 1).limit(61)).put(frame.duplicate());
+        for (int index = 0; index < 150_000; index++) {
+            batch.put(type == CompressionType.SNAPPY ? ByteBuffer.wrap(new byte[] {0, 0, 0, 1, 0}) : frame.duplicate());
+        }
+        batch.flip().putInt(8, batch.limit() - 12);
+        assertRefused(updateCrc(batch), Errors.INVALID_RECORD, "record");
     }
 
     private void assertRefused(ByteBuffer batch, Errors error, String message) {
