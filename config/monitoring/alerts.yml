@@ -117,6 +117,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} refuses a producer without enable.idempotence=true. Its log names the client.'
+      - alert: EpochlogProducerReusesSequences
+        expr: increase(epochlog_kafka_reused_sequences_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'A producer reuses sequences and can lose records. The log of {{ $labels.instance }} names it; sarama needs 1.62.0.'
       - alert: EpochlogGroupBehind
         expr: |-
           sum by (job, group, topic) (clamp_min(

@@ -1,6 +1,5 @@
 package io.epochlog.server;
 
-import io.epochlog.server.os.NativeCodecs;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
@@ -27,6 +26,7 @@ import io.epochlog.server.monitoring.NodeMetrics;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import io.epochlog.server.monitoring.StallMonitor;
 import io.epochlog.server.os.CompilerThreads;
+import io.epochlog.server.os.NativeCodecs;
 import io.epochlog.server.peer.TcpPeerNetwork;
 import io.epochlog.server.security.NodeSecurity;
 import io.epochlog.storage.AdoptionSettings;

@@ -26,7 +26,7 @@ public sealed interface BatchMatch {
     /** An acknowledgement could lose records, and an append could duplicate or reorder some. */
     record Conflict(boolean sequenceReused) implements BatchMatch {}
 
-    /** The batch at {@code storedOffset} has a lower producer epoch, but the same records and timestamps. */
+    /** The batch begins with the content and timestamps that a lower producer epoch has from {@code storedOffset}. */
     record Renumbered(long storedOffset) implements BatchMatch {}
 
     /** The batch at {@code storedOffset} has the same content under the same sequence, but another timestamp. */

@@ -26,6 +26,7 @@ final class BatchMatcher {
     private final BitSet equalRecords = new BitSet();
     private @Nullable ProducerBatch previous;
     private @Nullable ProducerBatch oldestInEpoch;
+    private @Nullable RecordFingerprint firstRecord;
     private long baseOffset = -1;
     private long endOffset = -1;
     private long renumberedOffset = -1;
@@ -205,10 +206,8 @@ final class BatchMatcher {
         long storedTimestampMs = BatchHeader.getMaxTimestampMs(storedBatch, 0);
         // A renumbered batch keeps its timestamps, so its original follows the batches with lower ones.
         originalPassed |= storedTimestampMs < BatchHeader.getBaseTimestampMs(batch, 0);
-        if (stored.recordCount() == received.recordCount()
-                && storedTimestampMs == BatchHeader.getMaxTimestampMs(batch, 0)
-                && compareRecords(storedBatch, 0).identical().cardinality() == received.recordCount()) {
-            renumberedOffset = stored.baseOffset();
+        if (storedTimestampMs >= BatchHeader.getBaseTimestampMs(batch, 0)) {
+            findRenumberedRecords(stored, storedBatch);
         }
         if (stored.countSharedSequences(received) > 0
                 && !compareRecords(storedBatch, stored.getIndex(received.firstSequence()))
@@ -216,6 +215,23 @@ final class BatchMatcher {
                         .isEmpty()) {
             ambiguous |= received.firstSequence() != 0;
             otherEpochOffset = Math.max(otherEpochOffset, stored.baseOffset());
+        }
+    }
+
+    /** librdkafka expires single records, so a renumbered batch can begin inside its original and extend past it. */
+    private void findRenumberedRecords(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
+        if (firstRecord == null) {
+            firstRecord = RecordFingerprint.readFirstRecord(batch);
+        }
+        int storedIndex;
+        try (RecordCursor cursor = new RecordCursor(storedBatch)) {
+            storedIndex = firstRecord.findRecord(cursor) ? cursor.getOffsetDelta() : -1;
+            decodedBytes += cursor.getPosition();
+        }
+        int sharedCount = Math.min(received.recordCount(), stored.recordCount() - storedIndex);
+        if (storedIndex >= 0
+                && compareRecords(storedBatch, storedIndex).identical().cardinality() == sharedCount) {
+            renumberedOffset = stored.baseOffset() + storedIndex;
         }
     }
 

@@ -1,8 +1,8 @@
 package io.epochlog.storage;
 
-import java.util.List;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -141,6 +142,16 @@ public final class RecordCursor implements Closeable {
         return equal;
     }
 
+    long computeContentChecksum() throws RecordFormatException {
+        CRC32C checksum = new CRC32C();
+        while (getContentBytes() > 0) {
+            int length = requireBytes(getContentBytes());
+            checksum.update(bytes, position, length);
+            position += length;
+        }
+        return checksum.getValue();
+    }
+
     void copyContent(OutputStream target) throws IOException {
         while (getContentBytes() > 0) {
             int length = requireBytes(getContentBytes());
@@ -172,8 +183,12 @@ public final class RecordCursor implements Closeable {
             if (codec.type() == CompressionType.SNAPPY) {
                 SnappyFraming.checkDeclaredSizes(data.duplicate(), maxBytes);
             }
-            return codec.wrapForInput(data, RecordBatch.MAGIC_VALUE_V2, codecBuffers);
-        } catch (RuntimeException e) {
+            return codec.type() == CompressionType.GZIP
+                    ? new BoundedGzipInput(data)
+                    : codec.wrapForInput(data, RecordBatch.MAGIC_VALUE_V2, codecBuffers);
+        } catch (RecordFormatException e) {
+            throw e;
+        } catch (IOException | RuntimeException e) {
             throw createCodecError(e);
         }
     }

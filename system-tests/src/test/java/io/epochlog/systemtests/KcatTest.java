@@ -99,7 +99,8 @@ class KcatTest {
         List<String> lines = createLines("unacknowledged", 5_000);
         // Without responses, the producer would not learn that the leader is still starting.
         assertThat(readLines(topic)).isEmpty();
-        produceLines(topic, lines, "-X", "acks=0", "-X", "batch.num.messages=10").assertSuccess();
+        produceLines(topic, lines, "-X", "acks=0", "-X", "batch.num.messages=10")
+                .assertSuccess();
         Polling.waitUntil(StockClients.TIMEOUT, () -> readLines(topic).size() >= lines.size());
         assertThat(readLines(topic).size()).isEqualTo(lines.size());
         assertThat(readLines(topic)).isEqualTo(lines);

@@ -34,8 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every path on which a broker decodes records, with a temporary directory that not even root can write to. */
 class RecordDecodingTest {
     @RegisterExtension
-    static final ClusterFixture CLUSTER =
-            new ClusterFixture(ClusterSpec.DEFAULTS.withJvmOptions(List.of("-Djava.io.tmpdir=/dev/null/tmp", "-Xmx512m")));
+    static final ClusterFixture CLUSTER = new ClusterFixture(
+            ClusterSpec.DEFAULTS.withJvmOptions(List.of("-Djava.io.tmpdir=/dev/null/tmp", "-Xmx512m")));
 
     private final StockClients clients = CLUSTER.getClients();
 
@@ -43,7 +43,8 @@ class RecordDecodingTest {
     @ValueSource(strings = {"gzip", "snappy", "lz4", "zstd"})
     void servesCodecWithoutTemporaryDirectory(String compression) throws Exception {
         String topic = clients.createTopic(compression, 1);
-        assertThat(clients.produceRecords(topic, 100, Map.of("compression.type", compression))).isEqualTo(clients.readTopic(topic));
+        assertThat(clients.produceRecords(topic, 100, Map.of("compression.type", compression)))
+                .isEqualTo(clients.readTopic(topic));
         assertThat(findOffset(topic, OffsetSpec.forTimestamp(1))).isZero();
     }
 
@@ -55,12 +56,17 @@ class RecordDecodingTest {
         SimpleRecord small = new SimpleRecord(1, new byte[1]);
         try (WireClient client = WireClient.connectToLeader(clients, partition)) {
             long producerId = client.allocateProducerId();
-            assertThat(client.produceBatches(partition, createBatch(producerId, small)).baseOffset()).isZero();
+            assertThat(client.produceBatches(partition, createBatch(producerId, small))
+                            .baseOffset())
+                    .isZero();
             ByteBuffer overlapping = createBatch(producerId, small, new SimpleRecord(2, null, new byte[1], headers));
-            assertThat(client.produceBatches(partition, overlapping).errorCode()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
+            assertThat(client.produceBatches(partition, overlapping).errorCode())
+                    .isEqualTo(Errors.NOT_ENOUGH_REPLICAS.code());
             // The first retry copies the large record into a new batch, and the second compares it.
-            assertThat(client.produceBatches(partition, overlapping).baseOffset()).isZero();
-            assertThat(client.produceBatches(partition, overlapping).baseOffset()).isZero();
+            assertThat(client.produceBatches(partition, overlapping).baseOffset())
+                    .isZero();
+            assertThat(client.produceBatches(partition, overlapping).baseOffset())
+                    .isZero();
         }
         assertThat(findOffset("headers", OffsetSpec.forTimestamp(2))).isEqualTo(1);
         assertThat(findOffset("headers", OffsetSpec.maxTimestamp())).isEqualTo(1);
@@ -74,7 +80,8 @@ class RecordDecodingTest {
         long nowMs = System.currentTimeMillis();
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of());
                 Admin admin = clients.createAdmin()) {
-            ProducerRecord<String, String> invalid = new ProducerRecord<>(topic, 0, nowMs * 1_000, "key", "microseconds");
+            ProducerRecord<String, String> invalid =
+                    new ProducerRecord<>(topic, 0, nowMs * 1_000, "key", "microseconds");
             producer.send(invalid).get();
             admin.incrementalAlterConfigs(Map.of(
                             new ConfigResource(ConfigResource.Type.TOPIC, topic),
@@ -82,20 +89,27 @@ class RecordDecodingTest {
                     .all()
                     .get();
             CLUSTER.refreshBrokerMetadata();
-            assertThatThrownBy(() -> producer.send(invalid).get()).hasCauseInstanceOf(InvalidTimestampException.class).hasMessageContaining(setting);
-            producer.send(new ProducerRecord<>(topic, 0, nowMs, "key", "milliseconds")).get();
+            assertThatThrownBy(() -> producer.send(invalid).get())
+                    .hasCauseInstanceOf(InvalidTimestampException.class)
+                    .hasMessageContaining(setting);
+            producer.send(new ProducerRecord<>(topic, 0, nowMs, "key", "milliseconds"))
+                    .get();
         }
         assertThat(findOffset(topic, OffsetSpec.forTimestamp(nowMs))).isEqualTo(1);
     }
 
     private static ByteBuffer createBatch(long producerId, SimpleRecord... records) {
-        return MemoryRecords.withIdempotentRecords(Compression.gzip().build(), producerId, (short) 0, 0, records).buffer();
+        return MemoryRecords.withIdempotentRecords(Compression.gzip().build(), producerId, (short) 0, 0, records)
+                .buffer();
     }
 
     private long findOffset(String topic, OffsetSpec spec) throws Exception {
         TopicPartition partition = new TopicPartition(topic, 0);
         try (Admin admin = clients.createAdmin()) {
-            return admin.listOffsets(Map.of(partition, spec)).partitionResult(partition).get().offset();
+            return admin.listOffsets(Map.of(partition, spec))
+                    .partitionResult(partition)
+                    .get()
+                    .offset();
         }
     }
 }

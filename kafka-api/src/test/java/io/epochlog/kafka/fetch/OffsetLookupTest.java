@@ -1,21 +1,19 @@
 package io.epochlog.kafka.fetch;
 
-import java.util.Map;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.epochlog.testkit.SimulatedNode;
-import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.TopicConfig;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.testkit.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -23,6 +21,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,7 +69,8 @@ class OffsetLookupTest {
         client.produceRecords(topic, 0, 0, 10, laterBytes);
         assertThat(findOffset(15)).isZero();
         setTopicSettings(Map.of());
-        assertThat(LongStream.of(5, 15, 1_003, 2_000, invalidMs, -3).map(this::findOffset)).containsExactly(1L, 3L, 7L, -1L, 0L, 0L);
+        assertThat(LongStream.of(5, 15, 1_003, 2_000, invalidMs, -3).map(this::findOffset))
+                .containsExactly(1L, 3L, 7L, -1L, 0L, 0L);
     }
 
     @Test
@@ -83,12 +84,21 @@ class OffsetLookupTest {
     }
 
     private void produceTimestamps(long producerId, int valueBytes, long... timestampsMs) {
-        SimpleRecord[] records = LongStream.of(timestampsMs).mapToObj(timestampMs -> new SimpleRecord(timestampMs, new byte[valueBytes])).toArray(SimpleRecord[]::new);
-        assertThat(client.produceBatch(topic, 0, MemoryRecords.withIdempotentRecords(Compression.zstd().build(), producerId, (short) 0, 0, records)).errorCode()).isZero();
+        SimpleRecord[] records = LongStream.of(timestampsMs)
+                .mapToObj(timestampMs -> new SimpleRecord(timestampMs, new byte[valueBytes]))
+                .toArray(SimpleRecord[]::new);
+        assertThat(client.produceBatch(
+                                topic,
+                                0,
+                                MemoryRecords.withIdempotentRecords(
+                                        Compression.zstd().build(), producerId, (short) 0, 0, records))
+                        .errorCode())
+                .isZero();
     }
 
     private void setTopicSettings(Map<String, String> settings) {
-        cluster.controller.commitRecords(List.of(new MetadataRecord.PutTopic(topic.id(), topic.name(), new TopicConfig(settings))));
+        cluster.controller.commitRecords(
+                List.of(new MetadataRecord.PutTopic(topic.id(), topic.name(), new TopicConfig(settings))));
         cluster.simulation.runForMs(50);
     }
 

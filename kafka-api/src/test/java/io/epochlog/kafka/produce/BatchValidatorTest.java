@@ -1,10 +1,9 @@
 package io.epochlog.kafka.produce;
 
-import java.io.IOException;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -16,6 +15,7 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.Crc32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,9 +135,13 @@ class BatchValidatorTest {
     @EnumSource(value = CompressionType.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void refusesBatchOfEmptyFrames(CompressionType type) throws IOException {
         ByteBufferOutputStream output = new ByteBufferOutputStream(64);
-        Compression.of(type).build().wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2).close();
+        Compression.of(type)
+                .build()
+                .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)
+                .close();
         ByteBuffer frame = output.buffer().flip();
-        ByteBuffer batch = ByteBuffer.allocate(4 << 20).put(createBatch(type, 1).limit(61)).put(frame.duplicate());
+        ByteBuffer batch =
+                ByteBuffer.allocate(4 << 20).put(createBatch(type, 1).limit(61)).put(frame.duplicate());
         for (int index = 0; index < 150_000; index++) {
             batch.put(type == CompressionType.SNAPPY ? ByteBuffer.wrap(new byte[] {0, 0, 0, 1, 0}) : frame.duplicate());
         }

@@ -259,6 +259,18 @@ class ProducerSequenceTest {
         assertResult(2, 0, "b", "" + getLog().getLogEndOffset());
     }
 
+    /** librdkafka drops the expired records of a batch, and renumbers the others together with newer ones. */
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void failsRenumberedRecordsWithOtherBoundaries(CompressionType type) {
+        compression = type;
+        assertResult(0, 0, "abc", "0");
+        assertResult(0, 3, "de", "3");
+        assertResult(1, 0, "bcd", FAIL);
+        assertResult(2, 0, "ef", FAIL);
+        assertResult(3, 0, "g", "5");
+    }
+
     @Test
     void failsRenumberedBatchWhoseSuccessorIsStored() {
         assertResult(0, 0, "a", "0");

@@ -64,8 +64,10 @@ enum Mutation {
             (code, _) -> code.pop().lconst_0())),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
             Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
-    DEDUPLICATION_BY_SEQUENCE_ALONE(Patch.overrideResult("storage.RecordComparison#compareRecords -> compareContent", true)),
-    RENUMBERED_BATCH_APPENDED_UNREAD(Patch.overrideResult("replication.SequencePolicy#decideBatch -> startsHigherEpoch", false)),
+    DEDUPLICATION_BY_SEQUENCE_ALONE(
+            Patch.overrideResult("storage.RecordComparison#compareRecords -> compareContent", true)),
+    RENUMBERED_BATCH_APPENDED_UNREAD(
+            Patch.overrideResult("replication.SequencePolicy#decideBatch -> startsHigherEpoch", false)),
     SEQUENCE_GAP_NEVER_SKIPPED(Patch.overrideResult("replication.SequencePolicy#decideBatch -> isRepeated", false)),
     DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(
             Patch.redirectCall("replication.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),

@@ -37,7 +37,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  */
 @Tag("long")
 class ProducerErrorTest {
-    private static final Path DIRECTORY = Installation.getHomeDirectory().resolve("system-tests/src/test/clients/errors");
+    private static final Path DIRECTORY =
+            Installation.getHomeDirectory().resolve("system-tests/src/test/clients/errors");
     private static final int MAX_BATCH_BYTES = 100_000;
     private static final int OVERSIZED_INTERVAL = 199;
 
@@ -74,23 +75,33 @@ class ProducerErrorTest {
         runs.forEach(run -> run.process().close());
     }
 
-    /** Returns the interpreters by file name. */
+    /** Returns the interpreter of each program, by file name. */
     private static Map<String, TestProcess> createPrograms() {
         String aiokafkaPython = System.getenv().getOrDefault("EPOCHLOG_TEST_AIOKAFKA_PYTHON", "");
         assumeTrue(!aiokafkaPython.isEmpty(), "EPOCHLOG_TEST_AIOKAFKA_PYTHON is not set");
         assumeTrue(Files.isDirectory(DIRECTORY.resolveSibling("node_modules")), "npm ci has not run");
         return new TreeMap<>(Map.of(
                 "JavaProducer.java",
-                new TestProcess(Installation.getJavaExecutable(), "-XX:TieredStopAtLevel=1", "-Dlogback.configurationFile=cli-logback.xml", "-cp", Installation.getClassPath()),
-                "confluent_producer.py", new TestProcess(ExternalPrograms.requirePython()),
-                "aiokafka_producer.py", new TestProcess(aiokafkaPython),
-                "kafkajs_producer.js", new TestProcess(ExternalPrograms.requireProgram("node"))));
+                new TestProcess(
+                        Installation.getJavaExecutable(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-Dlogback.configurationFile=cli-logback.xml",
+                        "-cp",
+                        Installation.getClassPath()),
+                "confluent_producer.py",
+                new TestProcess(ExternalPrograms.requirePython()),
+                "aiokafka_producer.py",
+                new TestProcess(aiokafkaPython),
+                "kafkajs_producer.js",
+                new TestProcess(ExternalPrograms.requireProgram("node"))));
     }
 
     private void startRun(String fileName, TestProcess process, String profile) throws Exception {
         String topic = fixture.getClients()
                 .createTopic(fileName + "-" + profile, 3, Map.of("max.message.bytes", String.valueOf(MAX_BATCH_BYTES)));
-        process.addArguments(DIRECTORY.resolve(fileName).toString(), fixture.getBootstrapServers(), topic, profile).pipeInput().start();
+        process.addArguments(DIRECTORY.resolve(fileName).toString(), fixture.getBootstrapServers(), topic, profile)
+                .pipeInput()
+                .start();
         OutputStream input = process.getProcess().getOutputStream();
         FutureTask<Integer> sentCount = new FutureTask<>(() -> writeRecords(input));
         Thread.ofPlatform().daemon().start(sentCount);
@@ -115,7 +126,8 @@ class ProducerErrorTest {
     /** Each broker leads one partition of every topic, and follows the others. */
     private void injectFaults() throws InterruptedException {
         LocalCluster cluster = fixture.getCluster();
-        List<Integer> brokerIds = cluster.getBrokers().stream().map(NodeSpec::id).toList();
+        List<Integer> brokerIds =
+                cluster.getBrokers().stream().map(NodeSpec::id).toList();
         cluster.pauseNode(brokerIds.getFirst());
         Thread.sleep(600);
         for (int brokerId : brokerIds.subList(0, 2)) {
@@ -142,8 +154,17 @@ class ProducerErrorTest {
         assertThat(results.stream().filter(line -> line.startsWith("acknowledged") && !expectedLines.contains(line)))
                 .as("acknowledgements of %s that do not match the log", run.topic())
                 .isEmpty();
-        assertThat(records).as(run.topic()).extracting(LogRecord::key).doesNotHaveDuplicates().contains(String.valueOf(sentCount - 1));
-        assertThat(records.stream().collect(Collectors.groupingBy(LogRecord::partition)).values())
-                .allSatisfy(partition -> assertThat(partition).as(run.topic()).map(record -> Integer.parseInt(record.key())).isSorted());
+        assertThat(records)
+                .as(run.topic())
+                .extracting(LogRecord::key)
+                .doesNotHaveDuplicates()
+                .contains(String.valueOf(sentCount - 1));
+        assertThat(records.stream()
+                        .collect(Collectors.groupingBy(LogRecord::partition))
+                        .values())
+                .allSatisfy(partition -> assertThat(partition)
+                        .as(run.topic())
+                        .map(record -> Integer.parseInt(record.key()))
+                        .isSorted());
     }
 }
