@@ -4,10 +4,12 @@ import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.metadata.Topic;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.BoundField;
+import org.apache.kafka.common.protocol.types.Field;
 import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.Struct;
 import org.apache.kafka.common.protocol.types.Type;
@@ -18,7 +20,13 @@ public final class SampleRequests {
     private SampleRequests() {}
 
     public static ApiMessage createRequest(ApiKeys apiKey, short version, Topic topic) {
-        Struct struct = createStruct(apiKey.messageType.requestSchemas()[version], topic);
+        return createRequest(apiKey, version, topic, (_, value) -> value);
+    }
+
+    /** {@code editor} maps each field and its usual value to the value that is sent. */
+    public static ApiMessage createRequest(
+            ApiKeys apiKey, short version, Topic topic, BiFunction<Field, Object, Object> editor) {
+        Struct struct = createStruct(apiKey.messageType.requestSchemas()[version], topic, editor);
         ByteBuffer bytes = ByteBuffer.allocate(struct.sizeOf());
         struct.writeTo(bytes);
         ApiMessage request = apiKey.messageType.newRequest();
@@ -26,24 +34,24 @@ public final class SampleRequests {
         return request;
     }
 
-    private static Struct createStruct(Schema schema, Topic topic) {
+    private static Struct createStruct(Schema schema, Topic topic, BiFunction<Field, Object, Object> editor) {
         Struct struct = new Struct(schema);
         for (BoundField field : schema.fields()) {
             struct.set(
                     field,
                     field.def.name.equals("transactional_id")
                             ? null
-                            : createValue(field.def.name, field.def.type, topic));
+                            : editor.apply(field.def, createValue(field.def.name, field.def.type, topic, editor)));
         }
         return struct;
     }
 
-    private static Object createValue(String name, Type type, Topic topic) {
+    private static Object createValue(String name, Type type, Topic topic, BiFunction<Field, Object, Object> editor) {
         if (type.arrayElementType().isPresent()) {
-            return new Object[] {createValue(name, type.arrayElementType().get(), topic)};
+            return new Object[] {createValue(name, type.arrayElementType().get(), topic, editor)};
         }
         if (type instanceof Schema schema) {
-            return createStruct(schema, topic);
+            return createStruct(schema, topic, editor);
         }
         return switch (type.toString().replaceAll("COMPACT_|NULLABLE_", "")) {
             case "STRING" -> name.equals("subscribed_topic_regex") ? "" : topic.name();

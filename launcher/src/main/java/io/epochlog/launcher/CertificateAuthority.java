@@ -41,7 +41,7 @@ public final class CertificateAuthority {
 
     public CertificateAuthority(String commonName) {
         subject = new X500Name("CN=" + commonName);
-        certificate = signCertificate(subject, keys, List.of());
+        certificate = signCertificate(subject, keys, List.of(), VALIDITY);
     }
 
     public void writeCertificate(Path file) throws IOException {
@@ -50,12 +50,17 @@ public final class CertificateAuthority {
 
     /** Writes a private key and its certificate, which is valid for {@code hosts}, to one PEM file. */
     public void issueCertificate(String commonName, List<String> hosts, Path file) throws IOException {
+        issueCertificate(commonName, hosts, VALIDITY, file);
+    }
+
+    public void issueCertificate(String commonName, List<String> hosts, Duration validity, Path file)
+            throws IOException {
         KeyPair subjectKeys = generateKeys();
         PrivateKey key = subjectKeys.getPrivate();
         writeSecret(
                 file,
                 formatPem("PRIVATE KEY", key.getEncoded())
-                        + signCertificate(new X500Name("CN=" + commonName), subjectKeys, hosts));
+                        + signCertificate(new X500Name("CN=" + commonName), subjectKeys, hosts, validity));
     }
 
     /** Writes a file that only its owner can read at any time. */
@@ -65,7 +70,7 @@ public final class CertificateAuthority {
         Files.writeString(file, content);
     }
 
-    private String signCertificate(X500Name name, KeyPair subjectKeys, List<String> hosts) {
+    private String signCertificate(X500Name name, KeyPair subjectKeys, List<String> hosts, Duration validity) {
         boolean isAuthority = subjectKeys.getPublic().equals(keys.getPublic());
         Instant now = Instant.now();
         try {
@@ -74,7 +79,7 @@ public final class CertificateAuthority {
                             subject,
                             new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom()),
                             Date.from(now.minus(Duration.ofDays(1))),
-                            Date.from(now.plus(VALIDITY)),
+                            Date.from(now.plus(validity)),
                             name,
                             subjectKeys.getPublic())
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))

@@ -14,26 +14,39 @@ import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
+import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.ExternalPrograms;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
+import io.epochlog.systemtests.fixture.TlsConnections;
+import io.epochlog.wire.BlockingConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import javax.security.sasl.SaslClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialAlteration;
+import org.apache.kafka.clients.admin.UserScramCredentialDeletion;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -45,9 +58,18 @@ import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.SaslAuthenticateRequest;
+import org.apache.kafka.common.requests.SaslAuthenticateResponse;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.apache.kafka.common.requests.SaslHandshakeResponse;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramSaslClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -212,6 +234,83 @@ class SecureClusterTest {
     }
 
     @Test
+    void regexSubscriptionFollowsAcls() throws Exception {
+        createUser("regex");
+        allowAll("regex");
+        TopicPartition allowed = new TopicPartition(superUser.createTopic("regex", 1), 0);
+        TopicPartition denied = new TopicPartition(superUser.createTopic("regex-denied", 1), 0);
+        AclBinding denial = createAcl("regex", ResourceType.TOPIC, denied.topic(), AclPermissionType.DENY);
+        try (Admin admin = superUser.createAdmin();
+                var consumer = createSaslClients("PLAIN", "regex", PASSWORD)
+                        .createConsumer(Map.of("group.id", "regex", "group.protocol", "consumer"))) {
+            admin.createAcls(List.of(denial, createAcl("regex", ResourceType.TOPIC, "*", AclPermissionType.ALLOW)))
+                    .all()
+                    .get();
+            FIXTURE.refreshBrokerMetadata();
+            consumer.subscribe(new SubscriptionPattern("regex.*"));
+            waitForAssignment(consumer, Set.of(allowed));
+            assertThat(admin.describeConsumerGroups(List.of("regex"))
+                            .all()
+                            .get()
+                            .get("regex")
+                            .members())
+                    .flatExtracting(
+                            member -> member.targetAssignment().orElseThrow().topicPartitions())
+                    .containsExactly(allowed);
+
+            admin.deleteAcls(List.of(denial.toFilter())).all().get();
+            waitForAssignment(consumer, Set.of(allowed, denied));
+            admin.createAcls(List.of(denial)).all().get();
+            waitForAssignment(consumer, Set.of(allowed));
+        }
+    }
+
+    @Test
+    void passwordChangeEndsHandshakesAndRecreationEndsConnections() throws Exception {
+        String name = superUser.createTopic("recreated", 1);
+        createUser(name);
+        allowAll(name);
+        try (Admin admin = superUser.createAdmin();
+                var producer = createSaslClients("SCRAM-SHA-256", name, PASSWORD)
+                        .createProducer(Map.of("request.timeout.ms", 4_000, "delivery.timeout.ms", 5_000));
+                BlockingConnection connection = new TlsConnections(cluster)
+                        .connectTo(cluster.getBrokers().getFirst())) {
+            producer.send(new ProducerRecord<>(name, "first")).get();
+            SaslClient scram = new ScramSaslClient(
+                    org.apache.kafka.common.security.scram.internals.ScramMechanism.SCRAM_SHA_256, callbacks -> {
+                        if (callbacks[0] instanceof NameCallback callback) {
+                            callback.setName(name);
+                        } else if (callbacks[0] instanceof PasswordCallback callback) {
+                            callback.setPassword(PASSWORD.toCharArray());
+                        }
+                    });
+            connection.sendRequest(
+                    new SaslHandshakeRequest.Builder(
+                                    new SaslHandshakeRequestData().setMechanism(scram.getMechanismName()))
+                            .build(),
+                    SaslHandshakeResponse.class);
+            byte[] proof = scram.evaluateChallenge(
+                    sendToken(connection, scram.evaluateChallenge(new byte[0])).saslAuthBytes());
+
+            createUser(name, WRONG_PASSWORD);
+            assertThat(sendToken(connection, proof).error()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED);
+            producer.send(new ProducerRecord<>(name, "second")).get();
+
+            admin.alterUserScramCredentials(List.of(
+                            new UserScramCredentialDeletion(name, ScramMechanism.SCRAM_SHA_256),
+                            new UserScramCredentialDeletion(name, ScramMechanism.SCRAM_SHA_512)))
+                    .all()
+                    .get();
+            createUser(name, WRONG_PASSWORD);
+            assertThatThrownBy(() ->
+                            producer.send(new ProducerRecord<>(name, "third")).get())
+                    .isInstanceOf(ExecutionException.class);
+            producer.close(Duration.ZERO);
+        }
+        assertThat(superUser.readTopic(name)).extracting(LogRecord::value).containsExactly("first", "second");
+    }
+
+    @Test
     void bootstrapUserIsSuperUserAndSeesNoSecret() throws Exception {
         try (Admin admin = createSaslClients("SCRAM-SHA-512", "admin", security.readAdminPassword())
                 .createAdmin()) {
@@ -313,11 +412,40 @@ class SecureClusterTest {
                                 .formatted(module, userName, password)));
     }
 
+    private static SaslAuthenticateResponse sendToken(BlockingConnection connection, byte[] token) throws IOException {
+        return connection.sendRequest(
+                new SaslAuthenticateRequest.Builder(new SaslAuthenticateRequestData().setAuthBytes(token)).build(),
+                SaslAuthenticateResponse.class);
+    }
+
+    /** A consumer can fetch a topic between a change of its ACLs and the next heartbeat. */
+    private static void waitForAssignment(KafkaConsumer<String, String> consumer, Set<TopicPartition> expected) {
+        Polling.waitUntil(StockClients.TIMEOUT, () -> {
+            try {
+                consumer.poll(StockClients.POLL_TIMEOUT);
+                return consumer.assignment().equals(expected);
+            } catch (TopicAuthorizationException _) {
+                return false;
+            }
+        });
+        assertThat(consumer.assignment()).isEqualTo(expected);
+    }
+
+    private static AclBinding createAcl(String userName, ResourceType type, String name, AclPermissionType permission) {
+        return new AclBinding(
+                new ResourcePattern(type, name, PatternType.LITERAL),
+                new AccessControlEntry("User:" + userName, "*", AclOperation.ALL, permission));
+    }
+
     private void createUser(String name) throws Exception {
+        createUser(name, PASSWORD);
+    }
+
+    private void createUser(String name, String password) throws Exception {
         try (Admin admin = superUser.createAdmin()) {
             admin.alterUserScramCredentials(Stream.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512)
                             .<UserScramCredentialAlteration>map(mechanism -> new UserScramCredentialUpsertion(
-                                    name, new ScramCredentialInfo(mechanism, 4096), PASSWORD))
+                                    name, new ScramCredentialInfo(mechanism, 4096), password))
                             .toList())
                     .all()
                     .get();
@@ -329,10 +457,7 @@ class SecureClusterTest {
     private void allowAll(String name) throws Exception {
         try (Admin admin = superUser.createAdmin()) {
             admin.createAcls(Stream.of(ResourceType.TOPIC, ResourceType.GROUP)
-                            .map(type -> new AclBinding(
-                                    new ResourcePattern(type, name, PatternType.LITERAL),
-                                    new AccessControlEntry(
-                                            "User:" + name, "*", AclOperation.ALL, AclPermissionType.ALLOW)))
+                            .map(type -> createAcl(name, type, name, AclPermissionType.ALLOW))
                             .toList())
                     .all()
                     .get();

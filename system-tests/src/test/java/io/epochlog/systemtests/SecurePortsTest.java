@@ -21,7 +21,10 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +34,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -40,6 +44,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -195,6 +200,49 @@ class SecurePortsTest {
         assertThat(Polling.waitUntil(
                         StockClients.TIMEOUT, () -> FIXTURE.readMetric(broker.id(), "client_connections") == 0))
                 .isTrue();
+    }
+
+    @Test
+    void refusesResumedSessionAfterCertificateExpires() throws Exception {
+        Map<String, CertificateAuthority> authorities = Map.of(
+                "ca.pem",
+                new CertificateAuthority("short-lived clients"),
+                "peer-ca.pem",
+                new CertificateAuthority("short-lived nodes"));
+        Path file = cluster.getDirectory().root().resolve("short-lived.pem");
+        for (var authority : authorities.entrySet()) {
+            authority.getValue().writeCertificate(file);
+            Files.writeString(
+                    security.getAuthorityFile().resolveSibling(authority.getKey()),
+                    Files.readString(file),
+                    StandardOpenOption.APPEND);
+        }
+        cluster.restartNode(broker.id());
+        cluster.waitUntilHealthy();
+        Duration validity = Duration.ofSeconds(8);
+        authorities.get("ca.pem").issueCertificate(ClusterSecurity.ADMIN_NAME, List.of(), validity, file);
+        Map<String, SSLContext> clientsByProtocol =
+                Map.of("TLSv1.2", createContext(file, "ca.pem"), "TLSv1.3", createContext(file, "ca.pem"));
+        authorities.get("peer-ca.pem").issueCertificate("epochlog-node-1", List.of(), validity, file);
+        SSLContext peer = createContext(file, "peer-ca.pem");
+
+        assertThat(listAcceptances(clientsByProtocol, peer)).containsExactly(true, true, true);
+        Thread.sleep(validity);
+        assertThat(listAcceptances(clientsByProtocol, peer)).containsExactly(false, false, false);
+    }
+
+    /** Each context resumes its previous session. */
+    private List<Boolean> listAcceptances(Map<String, SSLContext> clientsByProtocol, SSLContext peer)
+            throws IOException {
+        List<Boolean> acceptances = new ArrayList<>();
+        for (var client : clientsByProtocol.entrySet()) {
+            SSLSocket socket = (SSLSocket) connectTls(client.getValue(), kafkaPort);
+            socket.setEnabledProtocols(new String[] {client.getKey()});
+            acceptances.add(
+                    isAnswered(socket, MetadataRequest.Builder.allTopics().build()));
+        }
+        acceptances.add(isPeerAccepted(connectTls(peer, broker.peerPort()), 1, broker));
+        return acceptances;
     }
 
     private void checkRoundTrip(String topic) throws Exception {

@@ -12,15 +12,22 @@ import java.time.Duration;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 
-/** One plaintext connection to a broker, without retries or version negotiation. Confined to one thread. */
+/** One connection to a broker, without retries or version negotiation. Confined to one thread. */
 public class BlockingConnection implements Closeable {
-    private final Socket socket = new Socket();
+    private final Socket socket;
     private final DataInputStream input;
     private final String clientId;
     private int correlationId;
 
     /** {@code timeout} applies to the connection setup and to each read. */
     public BlockingConnection(String host, int port, String clientId, Duration timeout) throws IOException {
+        this(new Socket(), host, port, clientId, timeout);
+    }
+
+    /** Connects {@code socket}, which can be a TLS socket. */
+    public BlockingConnection(Socket socket, String host, int port, String clientId, Duration timeout)
+            throws IOException {
+        this.socket = socket;
         this.clientId = clientId;
         try {
             socket.connect(new InetSocketAddress(host, port), (int) timeout.toMillis());

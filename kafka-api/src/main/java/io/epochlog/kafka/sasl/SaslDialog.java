@@ -31,7 +31,8 @@ public final class SaslDialog {
 
     public record Challenge(ByteBuffer token) implements Step {}
 
-    public record Success(ByteBuffer token, String userName) implements Step {}
+    /** Counts only if {@code verifier}, which the client has matched, is still in effect. */
+    public record Success(ByteBuffer token, String userName, ScramVerifier verifier) implements Step {}
 
     /** {@code reason} is for the broker's log only. */
     public record Failure(String reason) implements Step {}
@@ -41,13 +42,12 @@ public final class SaslDialog {
 
     private final String mechanismName;
     private final SecuritySettings settings;
-    private final MetadataImage image;
+    private MetadataImage image = MetadataImage.EMPTY;
     private @Nullable ScramState scramState;
 
-    public SaslDialog(String mechanismName, SecuritySettings settings, MetadataImage image) {
+    public SaslDialog(String mechanismName, SecuritySettings settings) {
         this.mechanismName = mechanismName;
         this.settings = settings;
-        this.image = image;
     }
 
     /** Safe to call on any thread. */
@@ -55,7 +55,8 @@ public final class SaslDialog {
         return mechanismName;
     }
 
-    public Step evaluateToken(byte[] token) {
+    public Step evaluateToken(byte[] token, MetadataImage currentImage) {
+        image = currentImage;
         if (token.length > MAX_TOKEN_BYTES) {
             return new Failure("tokenBytes=" + token.length + " exceeds " + MAX_TOKEN_BYTES);
         }
@@ -85,7 +86,7 @@ public final class SaslDialog {
         byte[] saltedPassword =
                 formatter.saltedPassword(fields[2], ScramKeys.decodeBytes(verifier.salt()), verifier.iterationCount());
         return matchesStoredKey(verifier, formatter.storedKey(formatter.clientKey(saltedPassword)))
-                ? new Success(ByteBuffer.allocate(0), userName)
+                ? new Success(ByteBuffer.allocate(0), userName, verifier)
                 : describeMismatch(mechanism, userName);
     }
 
@@ -127,7 +128,10 @@ public final class SaslDialog {
                 state.clientFirst(),
                 state.serverFirst(),
                 clientFinal);
-        return new Success(ByteBuffer.wrap(new ServerFinalMessage(null, serverSignature).toBytes()), state.userName());
+        return new Success(
+                ByteBuffer.wrap(new ServerFinalMessage(null, serverSignature).toBytes()),
+                state.userName(),
+                state.verifier());
     }
 
     private ScramVerifier findVerifier(ScramMechanism mechanism, String userName) {

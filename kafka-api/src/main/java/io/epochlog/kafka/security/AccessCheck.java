@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccessCheck<R> {
     private final MetadataImage image;
-    private final Permissions permissions;
+    private Permissions permissions;
     private final short version;
     private final List<Consumer<R>> responseEdits = new ArrayList<>();
     private @Nullable ApiError requestError;
@@ -42,6 +42,16 @@ final class AccessCheck<R> {
         this.image = image;
         this.permissions = permissions;
         this.version = version;
+    }
+
+    /** Returns a new check for the same client and version. */
+    AccessCheck<R> createRecheck(MetadataImage laterImage) {
+        return new AccessCheck<>(laterImage, permissions.withImage(laterImage.getSecurity()), version);
+    }
+
+    /** Makes the response edits filter by the ACLs of {@code laterImage}. */
+    void updatePermissions(MetadataImage laterImage) {
+        permissions = permissions.withImage(laterImage.getSecurity());
     }
 
     MetadataImage getImage() {

@@ -15,6 +15,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -67,12 +70,11 @@ public final class AccessGate {
             return createRejection("apiKey=" + header.requestApiKey()
                     + " was sent before authentication; check the client's security.protocol");
         }
-        String userName = session.getAuthentication().findSaslUserName();
-        if (userName != null && settings.findVerifiers(image, userName).isEmpty()) {
-            return createRejection("user=" + userName + " was deleted");
+        if (session.getAuthentication().isUserDeleted()) {
+            return createRejection("user=" + session.getAuthentication().findSaslUserName() + " was deleted");
         }
         if (settings.superUsers().contains(principal)) {
-            return decoder.decodeBody(header, body);
+            return guardDelayedRequest(header, image, _ -> true, decoder.decodeBody(header, body));
         }
         AccessCheck<ApiMessage> check = new AccessCheck<>(
                 image,
@@ -117,21 +119,71 @@ public final class AccessGate {
                         ? MessageUtil.toByteBufferAccessor(request, version).buffer()
                         : body);
         List<Consumer<ApiMessage>> edits = check.getResponseEdits();
-        return edits.isEmpty()
-                ? handler
-                : exchange -> {
-                    exchange.setResponseEditor(response -> edits.forEach(edit -> edit.accept(response)));
+        return guardDelayedRequest(
+                header, check.getImage(), image -> isAllowed(request, check.createRecheck(image)), exchange -> {
+                    if (!edits.isEmpty()) {
+                        exchange.addResponseEditor(response -> {
+                            check.updatePermissions(context.getImage());
+                            edits.forEach(edit -> edit.accept(response));
+                        });
+                    }
                     handler.accept(exchange);
-                };
+                });
     }
 
-    private static Consumer<Exchange> decodeOperatorRequest(
+    /** {@code request} has only the entries that an earlier check allowed. */
+    private boolean isAllowed(ApiMessage request, AccessCheck<ApiMessage> check) {
+        try {
+            rules.getRule(ApiKeys.forId(request.apiKey())).checkRequest(request, check);
+            return check.findDenial() == null;
+        } catch (InvalidRequestException _) {
+            return false;
+        }
+    }
+
+    /**
+     * A client chooses how long a request waits behind earlier ones, and how long a Fetch waits for records. If it has lost
+     * its access meanwhile, the connection is closed, and its retry gets the denial.
+     */
+    private Consumer<Exchange> guardDelayedRequest(
+            RequestHeaderData header,
+            MetadataImage checkedImage,
+            Predicate<MetadataImage> recheck,
+            Consumer<Exchange> handler) {
+        return exchange -> {
+            if (closeIfRevoked(exchange, checkedImage, recheck)) {
+                return;
+            }
+            if (header.requestApiKey() == ApiKeys.FETCH.id) {
+                exchange.addResponseEditor(_ -> closeIfRevoked(exchange, checkedImage, recheck));
+            }
+            handler.accept(exchange);
+        };
+    }
+
+    private boolean closeIfRevoked(Exchange exchange, MetadataImage checkedImage, Predicate<MetadataImage> recheck) {
+        MetadataImage image = context.getImage();
+        if (image.getSecurity().equals(checkedImage.getSecurity())
+                || (!exchange.getSession().getAuthentication().isUserDeleted() && recheck.test(image))) {
+            return false;
+        }
+        // Closing would otherwise end the long poll, which is already completing.
+        exchange.setWakeUpTask(null);
+        createRejection("its access was revoked while a request waited").accept(exchange);
+        return true;
+    }
+
+    private Consumer<Exchange> decodeOperatorRequest(
             AccessCheck<?> check, RequestHeaderData header, ByteBuffer body, RequestDecoder decoder) {
-        ApiError error = check.findClusterError(
-                AccessRules.getOperation(OperatorProtocol.REQUEST_CODEC.decode(body.duplicate())));
+        AclOperation operation = AccessRules.getOperation(OperatorProtocol.REQUEST_CODEC.decode(body.duplicate()));
+        ApiError error = check.findClusterError(operation);
         check.denyRequest(error);
         return error == null
-                ? decoder.decodeBody(header, body)
+                ? guardDelayedRequest(
+                        header,
+                        check.getImage(),
+                        image -> check.createRecheck(image).findClusterError(operation) == null,
+                        decoder.decodeBody(header, body))
                 : exchange -> exchange.sendBytes(
                         OperatorProtocol.RESPONSE_CODEC.encode(new OperatorResponse.Failure(error.message())));
     }

@@ -206,12 +206,15 @@ final class GroupAccessRules {
     }
 
     private static void filterGroups(AccessCheck<ListGroupsResponseData> check) {
-        Permissions permissions = check.getPermissions();
-        if (!permissions.isAllowedOnCluster(AclOperation.DESCRIBE)) {
-            check.addResponseEdit(response -> response.setGroups(response.groups().stream()
-                    .filter(group -> permissions.isAllowed(AclOperation.DESCRIBE, ResourceType.GROUP, group.groupId()))
-                    .toList()));
-        }
+        check.addResponseEdit(response -> {
+            Permissions permissions = check.getPermissions();
+            if (!permissions.isAllowedOnCluster(AclOperation.DESCRIBE)) {
+                response.setGroups(response.groups().stream()
+                        .filter(group ->
+                                permissions.isAllowed(AclOperation.DESCRIBE, ResourceType.GROUP, group.groupId()))
+                        .toList());
+            }
+        });
     }
 
     private static void checkDescribeGroups(

@@ -33,6 +33,10 @@ record Permissions(SecurityImage image, String principal, String host) implement
         return allowed;
     }
 
+    Permissions withImage(SecurityImage newImage) {
+        return new Permissions(newImage, principal, host);
+    }
+
     @Override
     public boolean isTopicAllowed(String topicName) {
         return isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topicName);

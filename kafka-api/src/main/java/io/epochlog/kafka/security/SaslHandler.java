@@ -2,11 +2,13 @@ package io.epochlog.kafka.security;
 
 import io.epochlog.kafka.sasl.SaslDialog;
 import io.epochlog.kafka.sasl.SecuritySettings;
+import io.epochlog.kafka.sasl.UserAccounts;
 import io.epochlog.kafka.session.Authentication;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -32,6 +34,7 @@ public final class SaslHandler {
 
     private final BrokerContext context;
     private final SecuritySettings settings;
+    private final UserAccounts accounts = new UserAccounts();
     private final Map<Boolean, Worker> workersByPlain = new TreeMap<>();
 
     private static final class Worker {
@@ -46,6 +49,7 @@ public final class SaslHandler {
     public SaslHandler(BrokerContext context) {
         this.context = context;
         settings = context.settings().security();
+        context.controller().addMetadataListener(accounts::handleMetadata);
     }
 
     public void handleHandshake(Exchange exchange, SaslHandshakeRequestData request) {
@@ -60,8 +64,7 @@ public final class SaslHandler {
                             + settings.saslMechanisms(),
                     response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
         } else {
-            authentication.beginDialog(
-                    new SaslDialog(request.mechanism(), settings, context.getImage()), exchange.getVersion() == 0);
+            authentication.beginDialog(new SaslDialog(request.mechanism(), settings), exchange.getVersion() == 0);
             exchange.sendResponse(response);
         }
     }
@@ -90,8 +93,9 @@ public final class SaslHandler {
             return;
         }
         worker.queuedTokenCount++;
+        MetadataImage image = context.getImage();
         worker.loop.execute(() -> {
-            SaslDialog.Step step = dialog.evaluateToken(token);
+            SaslDialog.Step step = dialog.evaluateToken(token, image);
             context.getLoop().execute(() -> {
                 worker.queuedTokenCount--;
                 completeStep(exchange, dialog.getMechanismName(), step, raw);
@@ -102,9 +106,17 @@ public final class SaslHandler {
     private void completeStep(Exchange exchange, String mechanismName, SaslDialog.Step step, boolean raw) {
         switch (step) {
             case SaslDialog.Challenge(ByteBuffer token) -> sendToken(exchange, token, raw);
-            case SaslDialog.Success(ByteBuffer token, String userName) -> {
-                exchange.getSession().getAuthentication().completeDialog(userName);
-                sendToken(exchange, token, raw);
+            case SaslDialog.Success success
+            when !settings.findVerifiers(context.getImage(), success.userName()).containsValue(success.verifier()) ->
+                completeStep(
+                        exchange,
+                        mechanismName,
+                        new SaslDialog.Failure(
+                                "the credential of user=" + success.userName() + " changed during the authentication"),
+                        raw);
+            case SaslDialog.Success success -> {
+                exchange.getSession().getAuthentication().completeDialog(accounts.getAccount(success.userName()));
+                sendToken(exchange, success.token(), raw);
             }
             case SaslDialog.Failure(String reason) ->
                 rejectClient(

@@ -3,6 +3,7 @@ package io.epochlog.kafka.security;
 import static io.epochlog.kafka.security.AccessCheck.appendElement;
 
 import io.epochlog.kafka.common.ApiError;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /** The access rules of the admin APIs that name topics. */
 final class TopicAdminAccessRules {
@@ -64,9 +67,17 @@ final class TopicAdminAccessRules {
                         response.responses().add(createDeletionResult(error).setName(name)));
         check.removeDenied(
                 request.topics(),
-                topic -> check.findTopicError(AclOperation.DELETE, topic.name(), topic.topicId()),
+                topic -> findDeletionError(topic, check),
                 (response, topic, error) -> response.responses()
                         .add(createDeletionResult(error).setName(topic.name()).setTopicId(topic.topicId())));
+    }
+
+    /** The result of a deletion by ID shows the topic's name, so a denied Describe refuses it. */
+    private static @Nullable ApiError findDeletionError(DeleteTopicState topic, AccessCheck<?> check) {
+        ApiError error = check.findTopicError(AclOperation.DELETE, topic.name(), topic.topicId());
+        return error != null || topic.topicId().equals(Uuid.ZERO_UUID)
+                ? error
+                : check.findTopicError(AclOperation.DESCRIBE, topic.name(), topic.topicId());
     }
 
     private static DeletableTopicResult createDeletionResult(ApiError error) {

@@ -1,13 +1,14 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.sasl.SaslDialog;
+import io.epochlog.kafka.sasl.UserAccounts;
 import io.epochlog.metadata.Acl;
 import org.jspecify.annotations.Nullable;
 
 /** Who a connection's client is. Written on the state thread; the volatile fields are also read on the network thread. */
 public final class Authentication {
     private final ClientConnection connection;
-    private volatile @Nullable String saslUserName;
+    private volatile UserAccounts.@Nullable Account saslAccount;
     private volatile boolean rawTokenExpected;
     private @Nullable SaslDialog dialog;
 
@@ -17,13 +18,20 @@ public final class Authentication {
 
     /** Returns null before authentication. A SASL user takes precedence over a client certificate. */
     public @Nullable String findPrincipal() {
-        String userName = saslUserName;
+        String userName = findSaslUserName();
         String name = userName != null ? userName : connection.getCertificateSubject();
         return name == null ? null : Acl.USER_PREFIX + name;
     }
 
     public @Nullable String findSaslUserName() {
-        return saslUserName;
+        UserAccounts.Account account = saslAccount;
+        return account == null ? null : account.getUserName();
+    }
+
+    /** Stays true if a user of the same name is created later. */
+    public boolean isUserDeleted() {
+        UserAccounts.Account account = saslAccount;
+        return account != null && account.isDeleted();
     }
 
     /** After SaslHandshake version 0, frames are SASL tokens without a request header. */
@@ -40,9 +48,9 @@ public final class Authentication {
         rawTokenExpected = rawTokens;
     }
 
-    public void completeDialog(String userName) {
+    public void completeDialog(UserAccounts.Account account) {
         dialog = null;
         rawTokenExpected = false;
-        saslUserName = userName;
+        saslAccount = account;
     }
 }

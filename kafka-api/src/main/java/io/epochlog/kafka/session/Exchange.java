@@ -106,9 +106,9 @@ public final class Exchange implements Runnable {
         }
     }
 
-    /** Sets what changes the handler's response before it is sent. */
-    public void setResponseEditor(Consumer<ApiMessage> editor) {
-        responseEditor = editor;
+    /** Adds what inspects or changes the handler's response before it is sent. */
+    public void addResponseEditor(Consumer<ApiMessage> editor) {
+        responseEditor = responseEditor == null ? editor : responseEditor.andThen(editor);
     }
 
     public void sendResponse(ApiMessage message) {

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -76,14 +77,8 @@ class SaslTest {
 
     @Test
     void refusesReplayedProofAndChallengesUnknownUser() throws Exception {
-        ClientFirstMessage first = new ClientFirstMessage("admin", "nonce", Map.of());
         TestClient client = beginDialog(SCRAM, 1);
-        ServerFirstMessage challenge =
-                new ServerFirstMessage(sendToken(client, first.toBytes()).authBytes());
-        ScramFormatter formatter = new ScramFormatter(ScramMechanism.SCRAM_SHA_256);
-        ClientFinalMessage proof = new ClientFinalMessage(ScramFormatter.toBytes("n,,"), challenge.nonce());
-        proof.proof(formatter.clientProof(
-                formatter.saltedPassword(PASSWORD, challenge.salt(), challenge.iterations()), first, challenge, proof));
+        ClientFinalMessage proof = createProof(client);
         assertThat(sendToken(client, proof.toBytes()).errorCode()).isZero();
 
         for (String userName : List.of("admin", "nobody")) {
@@ -113,6 +108,40 @@ class SaslTest {
     }
 
     @Test
+    void disconnectsUserThatWasDeletedAndRecreated() {
+        putUser("alice", SecuritySettings.createVerifiers("old"));
+        TestClient client = beginDialog("PLAIN", 1);
+        assertThat(sendToken(client, ScramFormatter.toBytes("\0alice\0old")).errorCode())
+                .isZero();
+
+        putUser("alice", Map.of());
+        putUser("alice", SecuritySettings.createVerifiers("new"));
+        client.sendRequest(Requests.createMetadata());
+        cluster.simulation.runForMs(10);
+
+        assertThat(client.closed).isTrue();
+        assertThat(client.getResponseCount()).isZero();
+        assertThat(authenticatePlain("\0alice\0new")).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesOldPasswordInDialogThatBeganBeforeChange() throws Exception {
+        TestClient oldPlain = beginDialog("PLAIN", 1);
+        TestClient newPlain = beginDialog("PLAIN", 1);
+        TestClient oldScram = beginDialog(SCRAM, 1);
+        ClientFinalMessage proof = createProof(oldScram);
+
+        putUser("admin", SecuritySettings.createVerifiers("new"));
+
+        assertThat(Stream.of(
+                        sendToken(oldScram, proof.toBytes()),
+                        sendToken(oldPlain, ScramFormatter.toBytes("\0admin\0" + PASSWORD)),
+                        sendToken(newPlain, ScramFormatter.toBytes("\0admin\0new"))))
+                .extracting(response -> Errors.forCode(response.errorCode()))
+                .containsExactly(Errors.SASL_AUTHENTICATION_FAILED, Errors.SASL_AUTHENTICATION_FAILED, Errors.NONE);
+    }
+
+    @Test
     void refusesDisabledMechanismAndTokenWithoutHandshake() {
         SaslHandshakeResponseData response = cluster.connectClient(1)
                 .callApi(new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"), SaslHandshakeResponseData.class);
@@ -120,6 +149,18 @@ class SaslTest {
         assertThat(response.mechanisms()).containsExactly(SCRAM, "PLAIN");
         assertThat(sendToken(cluster.connectClient(1), new byte[1]).errorCode())
                 .isEqualTo(Errors.ILLEGAL_SASL_STATE.code());
+    }
+
+    /** Sends the first SCRAM message, and returns the answer to the challenge. */
+    private static ClientFinalMessage createProof(TestClient client) throws Exception {
+        ClientFirstMessage first = new ClientFirstMessage("admin", "nonce", Map.of());
+        ServerFirstMessage challenge =
+                new ServerFirstMessage(sendToken(client, first.toBytes()).authBytes());
+        ScramFormatter formatter = new ScramFormatter(ScramMechanism.SCRAM_SHA_256);
+        ClientFinalMessage proof = new ClientFinalMessage(ScramFormatter.toBytes("n,,"), challenge.nonce());
+        proof.proof(formatter.clientProof(
+                formatter.saltedPassword(PASSWORD, challenge.salt(), challenge.iterations()), first, challenge, proof));
+        return proof;
     }
 
     private Errors authenticatePlain(String token) {

@@ -297,6 +297,16 @@ public final class Catalog {
                 "consumerHeartbeatIntervalMs",
                 createMillis(1),
                 "The heartbeat interval of those members.");
+        groups.expose(
+                "group.offsets.max.bytes",
+                "maxOffsetBytes",
+                createRange("bytes", MIB, 1L << 40),
+                "The heap for groups and committed offsets. Raise -Xmx by the same amount.");
+        groups.expose(
+                "group.members.max.bytes",
+                "maxMemberBytes",
+                createRange("bytes", MIB, 1L << 40),
+                "The heap for group members and their assignments. Raise -Xmx by the same amount.");
         Section client = new Section(ControllerClientSettings.DEFAULTS);
         client.expose(
                 "broker.heartbeat.interval.ms",

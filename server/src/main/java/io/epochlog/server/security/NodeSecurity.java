@@ -107,6 +107,7 @@ public record NodeSecurity(
                 buildContext(
                         files,
                         PEER_CERTIFICATE_FILE,
+                        authorities,
                         SslContextBuilder.forServer(key, chain)
                                 .trustManager(authorities)
                                 .clientAuth(ClientAuth.REQUIRE)
@@ -115,6 +116,7 @@ public record NodeSecurity(
                 buildContext(
                         files,
                         PEER_CERTIFICATE_FILE,
+                        authorities,
                         SslContextBuilder.forClient()
                                 .keyManager(key, chain)
                                 .trustManager(authorities)
@@ -128,8 +130,9 @@ public record NodeSecurity(
         SslContextBuilder builder = SslContextBuilder.forServer(files.readKey(CLIENT_KEY_FILE, chain.getFirst()), chain)
                 .protocols(TLS_1_3, TLS_1_2)
                 .ciphers(CLIENT_CIPHERS);
+        List<X509Certificate> authorities = List.of();
         if (config.getValue(CLIENT_CA_FILE).isPresent()) {
-            List<X509Certificate> authorities = files.readCertificates(CLIENT_CA_FILE);
+            authorities = files.readCertificates(CLIENT_CA_FILE);
             List<X509Certificate> peerAuthorities =
                     config.getValue(PEER_CA_FILE).isPresent() ? files.readCertificates(PEER_CA_FILE) : List.of();
             if (authorities.stream().anyMatch(authority -> isTrustedBy(authority, peerAuthorities))) {
@@ -141,13 +144,16 @@ public record NodeSecurity(
             builder.trustManager(authorities)
                     .clientAuth(config.getValue(SASL_MECHANISMS).isEmpty() ? ClientAuth.REQUIRE : ClientAuth.OPTIONAL);
         }
-        return buildContext(files, CLIENT_CERTIFICATE_FILE, builder);
+        return buildContext(files, CLIENT_CERTIFICATE_FILE, authorities, builder);
     }
 
     private static TlsContext buildContext(
-            SecurityFiles files, Setting<Optional<Path>> certificateFile, SslContextBuilder builder) {
+            SecurityFiles files,
+            Setting<Optional<Path>> certificateFile,
+            List<X509Certificate> authorities,
+            SslContextBuilder builder) {
         try {
-            return new TlsContext(builder.sslProvider(SslProvider.OPENSSL).build());
+            return new TlsContext(builder.sslProvider(SslProvider.OPENSSL).build(), authorities);
         } catch (SSLException failure) {
             throw files.createError(certificateFile, "cannot be used for TLS: " + failure.getMessage());
         }

@@ -6,10 +6,18 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Adds TLS to channels in one role, as server or as client. Thread-safe. */
@@ -17,10 +25,14 @@ public final class TlsContext {
     /** A closed connection must release its buffers even if the other side does not read. */
     private static final long CLOSE_TIMEOUT_MS = 10;
 
-    private final SslContext context;
+    private static final AttributeKey<List<X509Certificate>> AUTHORITIES = AttributeKey.valueOf("authorities");
 
-    TlsContext(SslContext context) {
+    private final SslContext context;
+    private final List<X509Certificate> authorities;
+
+    TlsContext(SslContext context, List<X509Certificate> authorities) {
         this.context = context;
+        this.authorities = authorities;
     }
 
     /** Returns the subject of the other side's verified certificate, or null if it has sent none or TLS is off. */
@@ -51,18 +63,41 @@ public final class TlsContext {
         SslHandler handler = context.newHandler(channel.alloc(), loop::executeAtLowPriority);
         handler.setHandshakeTimeoutMillis(0);
         handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MS);
+        channel.attr(AUTHORITIES).set(authorities);
         channel.pipeline().addFirst(handler);
     }
 
     static Optional<X509Certificate> findRemoteCertificate(Channel channel) {
         SslHandler handler = channel.pipeline().get(SslHandler.class);
-        try {
-            return handler == null
-                    ? Optional.empty()
-                    : Optional.of(
-                            (X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
-        } catch (SSLPeerUnverifiedException _) {
+        if (handler == null) {
             return Optional.empty();
         }
+        try {
+            X509Certificate[] chain = Stream.of(handler.engine().getSession().getPeerCertificates())
+                    .map(X509Certificate.class::cast)
+                    .toArray(X509Certificate[]::new);
+            // A resumed session skips verification. A chain with an expired certificate can still be valid without it.
+            Instant now = Instant.now();
+            if (Stream.of(chain)
+                    .anyMatch(
+                            certificate -> certificate.getNotAfter().toInstant().isBefore(now))) {
+                createTrustManager(channel.attr(AUTHORITIES).get()).checkClientTrusted(chain, "UNKNOWN");
+            }
+            return Optional.of(chain[0]);
+        } catch (IOException | GeneralSecurityException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static X509TrustManager createTrustManager(List<X509Certificate> authorities)
+            throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (X509Certificate authority : authorities) {
+            store.setCertificateEntry("authority-" + store.size(), authority);
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        return (X509TrustManager) factory.getTrustManagers()[0];
     }
 }
