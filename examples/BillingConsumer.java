@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -24,17 +26,24 @@ import org.apache.kafka.common.serialization.StringDeserializer;
  * <p>The database is the only authority on positions: a partition's offset and leader epoch change in the transaction
  * that changes its charges. Any exception ends the process, and a restart continues from the stored positions.
  *
+ * <p>Positions and charges are keyed by topic ID, because a topic that is deleted and created again is another log.
+ *
  * <p>Arguments: BOOTSTRAP_SERVERS TOPIC JDBC_URL
  */
 public final class BillingConsumer implements ConsumerRebalanceListener {
     private final KafkaConsumer<String, String> consumer;
+    private final Admin admin;
     private final Connection database;
+    private final String topic;
+    private String topicId = "";
     /** What this process expects in the table {@code positions}, by partition. */
     private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
 
-    private BillingConsumer(KafkaConsumer<String, String> consumer, Connection database) {
+    private BillingConsumer(KafkaConsumer<String, String> consumer, Admin admin, Connection database, String topic) {
         this.consumer = consumer;
+        this.admin = admin;
         this.database = database;
+        this.topic = topic;
     }
 
     public static void main(String[] arguments) throws SQLException {
@@ -49,26 +58,33 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
                 "session.timeout.ms", 6_000,
                 "heartbeat.interval.ms", 1_000);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+                Admin admin = Admin.create(Map.of("bootstrap.servers", arguments[0], "request.timeout.ms", 2_000));
                 Connection database = DriverManager.getConnection(arguments[2])) {
             database.setAutoCommit(false);
-            new BillingConsumer(consumer, database).consumeTopic(arguments[1]);
+            new BillingConsumer(consumer, admin, database, arguments[1]).consumeTopic();
         }
     }
 
-    private void consumeTopic(String topic) throws SQLException {
-        executeUpdate("CREATE TABLE IF NOT EXISTS positions"
-                + " (partition_index INT PRIMARY KEY, next_offset BIGINT, leader_epoch INT)");
-        executeUpdate("CREATE TABLE IF NOT EXISTS charges (partition_index INT, record_offset BIGINT,"
+    private void consumeTopic() throws SQLException {
+        executeUpdate("CREATE TABLE IF NOT EXISTS positions (topic_id TEXT, partition_index INT, next_offset BIGINT,"
+                + " leader_epoch INT, PRIMARY KEY (topic_id, partition_index))");
+        executeUpdate("CREATE TABLE IF NOT EXISTS charges (topic_id TEXT, partition_index INT, record_offset BIGINT,"
                 + " leader_epoch INT, account TEXT, cents BIGINT, diverged BOOLEAN)");
         database.commit();
         consumer.subscribe(List.of(topic), this);
         while (true) {
             try {
                 ConsumerRecords<String, String> records = consumer.poll(Duration.ofSeconds(1));
+                if (hasNewEpoch(records) && switchToRecreatedTopic()) {
+                    continue;
+                }
                 for (TopicPartition partition : records.partitions()) {
                     storeCharges(partition, records.records(partition));
                 }
             } catch (LogTruncationException truncation) {
+                if (switchToRecreatedTopic()) {
+                    continue;
+                }
                 if (!truncation.divergentOffsets().keySet().containsAll(truncation.partitions())) {
                     throw truncation;
                 }
@@ -79,9 +95,39 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         }
     }
 
-    /** Seeking with the epoch makes the client validate the position with the leader before it fetches. */
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        if (!partitions.isEmpty() && !switchToRecreatedTopic()) {
+            seekToStoredPositions(partitions);
+        }
+    }
+
+    /** A recreated topic's epochs are above all those of its predecessor, so its first record has a new epoch. */
+    private boolean hasNewEpoch(ConsumerRecords<String, String> records) {
+        return records.partitions().stream()
+                .anyMatch(partition -> !records.records(partition)
+                        .getLast()
+                        .leaderEpoch()
+                        .equals(positions.get(partition).leaderEpoch()));
+    }
+
+    /** If the topic has a new ID, moves every partition to its position in that topic and returns true. */
+    private boolean switchToRecreatedTopic() {
+        String previousId = topicId;
+        try {
+            topicId = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId().toString();
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IllegalStateException("cannot read the ID of topic=" + topic, e);
+        }
+        if (topicId.equals(previousId)) {
+            return false;
+        }
+        seekToStoredPositions(consumer.assignment());
+        return true;
+    }
+
+    /** Seeking with the epoch makes the client validate the position with the leader before it fetches. */
+    private void seekToStoredPositions(Collection<TopicPartition> partitions) {
         try {
             for (TopicPartition partition : partitions) {
                 positions.put(partition, loadPosition(partition));
@@ -102,7 +148,8 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
             throws SQLException {
         for (ConsumerRecord<String, String> record : records) {
             executeUpdate(
-                    "INSERT INTO charges VALUES (?, ?, ?, ?, ?, FALSE)",
+                    "INSERT INTO charges VALUES (?, ?, ?, ?, ?, ?, FALSE)",
+                    topicId,
                     record.partition(),
                     record.offset(),
                     record.leaderEpoch().orElseThrow(),
@@ -113,10 +160,12 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         commitPosition(partition, new OffsetAndMetadata(lastRecord.offset() + 1, lastRecord.leaderEpoch(), ""));
     }
 
-    /** The log no longer holds the records from {@code divergence} on, and reuses their offsets for other records. */
+    /** The log no longer holds the records from {@code divergence} on. New records follow after an offset gap. */
     private void handleDivergence(TopicPartition partition, OffsetAndMetadata divergence) throws SQLException {
         int chargeCount = executeUpdate(
-                "UPDATE charges SET diverged = TRUE WHERE partition_index = ? AND record_offset >= ? AND NOT diverged",
+                "UPDATE charges SET diverged = TRUE"
+                        + " WHERE topic_id = ? AND partition_index = ? AND record_offset >= ? AND NOT diverged",
+                topicId,
                 partition.partition(),
                 divergence.offset());
         commitPosition(partition, divergence);
@@ -131,9 +180,10 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         OffsetAndMetadata expected = positions.put(partition, position);
         int rowCount = executeUpdate(
                 "UPDATE positions SET next_offset = ?, leader_epoch = ?"
-                        + " WHERE partition_index = ? AND next_offset = ? AND leader_epoch = ?",
+                        + " WHERE topic_id = ? AND partition_index = ? AND next_offset = ? AND leader_epoch = ?",
                 position.offset(),
                 position.leaderEpoch().orElse(-1),
+                topicId,
                 partition.partition(),
                 expected.offset(),
                 expected.leaderEpoch().orElse(-1));
@@ -147,10 +197,12 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
     }
 
     private OffsetAndMetadata loadPosition(TopicPartition partition) throws SQLException {
-        executeUpdate("INSERT INTO positions VALUES (?, 0, -1) ON CONFLICT DO NOTHING", partition.partition());
-        try (PreparedStatement query =
-                database.prepareStatement("SELECT next_offset, leader_epoch FROM positions WHERE partition_index = ?")) {
-            query.setInt(1, partition.partition());
+        executeUpdate(
+                "INSERT INTO positions VALUES (?, ?, 0, -1) ON CONFLICT DO NOTHING", topicId, partition.partition());
+        try (PreparedStatement query = database.prepareStatement(
+                "SELECT next_offset, leader_epoch FROM positions WHERE topic_id = ? AND partition_index = ?")) {
+            query.setString(1, topicId);
+            query.setInt(2, partition.partition());
             ResultSet row = query.executeQuery();
             row.next();
             return new OffsetAndMetadata(row.getLong(1), Optional.of(row.getInt(2)).filter(epoch -> epoch >= 0), "");

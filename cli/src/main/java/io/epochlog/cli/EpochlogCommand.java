@@ -3,6 +3,7 @@ package io.epochlog.cli;
 import io.epochlog.cli.bench.BenchCommand;
 import io.epochlog.cli.operator.BrokerCommand;
 import io.epochlog.cli.operator.PartitionCommand;
+import io.epochlog.cli.operator.QuarantineCommand;
 import io.epochlog.cli.operator.ReassignmentCommand;
 import java.util.Objects;
 import picocli.AutoComplete;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Spec;
             TopicCommand.class,
             GroupCommand.class,
             PartitionCommand.class,
+            QuarantineCommand.class,
             BrokerCommand.class,
             ReassignmentCommand.class,
             ProduceCommand.class,

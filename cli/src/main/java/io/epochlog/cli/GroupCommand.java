@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.GapQueries;
 import io.epochlog.launcher.Topics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -186,11 +187,16 @@ final class GroupCommand {
                     .toList();
             Map<TopicPartition, Long> endOffsets =
                     TopicQueries.fetchAvailableOffsets(admin, ledPartitions, OffsetSpec.latest());
+            GapQueries gaps = new GapQueries(connection, List.of(committedOffsets, endOffsets));
+            Map<TopicPartition, Long> committedCounts = gaps.subtractGaps(committedOffsets);
+            Map<TopicPartition, Long> endCounts = gaps.subtractGaps(endOffsets);
             List<PartitionProgress> rows = new ArrayList<>();
             for (TopicPartition partition : partitions) {
                 Long committedOffset = committedOffsets.get(partition);
                 Long endOffset = endOffsets.get(partition);
-                Long lag = committedOffset == null || endOffset == null ? null : endOffset - committedOffset;
+                Long committedCount = committedCounts.get(partition);
+                Long endCount = endCounts.get(partition);
+                Long lag = committedCount == null || endCount == null ? null : Math.max(0, endCount - committedCount);
                 rows.add(new PartitionProgress(
                         partition.topic(),
                         partition.partition(),

@@ -1,5 +1,7 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.GapQueries;
+import io.epochlog.metadata.OffsetGaps;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,6 +106,7 @@ final class GroupResetOffsetsCommand extends AdminCommand {
                         OffsetSpec.forTimestamp(
                                 Math.max(0, target.time.toInstant().toEpochMilli())));
 
+        GapQueries gaps = new GapQueries(connection, List.of(committedOffsets, endOffsets));
         List<OffsetChange> changes = new ArrayList<>();
         Map<TopicPartition, OffsetAndMetadata> newOffsets = new HashMap<>();
         for (TopicPartition partition : partitions) {
@@ -111,8 +114,8 @@ final class GroupResetOffsetsCommand extends AdminCommand {
                     partition,
                     Objects.requireNonNull(startOffsets.get(partition)),
                     Objects.requireNonNull(endOffsets.get(partition)));
-            long newOffset =
-                    computeOffset(range, committedOffsets.get(partition), timeOffsets.getOrDefault(partition, -1L));
+            long newOffset = computeOffset(
+                    gaps, range, committedOffsets.get(partition), timeOffsets.getOrDefault(partition, -1L));
             changes.add(new OffsetChange(
                     partition.topic(), partition.partition(), committedOffsets.get(partition), newOffset));
             newOffsets.put(partition, new OffsetAndMetadata(newOffset));
@@ -124,7 +127,7 @@ final class GroupResetOffsetsCommand extends AdminCommand {
         output.print(result, result::formatText);
     }
 
-    private long computeOffset(LogRange range, @Nullable Long committedOffset, long timeOffset) {
+    private long computeOffset(GapQueries gapQueries, LogRange range, @Nullable Long committedOffset, long timeOffset) {
         if (target.offset != null) {
             return range.checkOffset(target.offset);
         }
@@ -133,9 +136,12 @@ final class GroupResetOffsetsCommand extends AdminCommand {
                 throw new CommandException(
                         "group '%s' has no committed offset to shift in %s".formatted(groupId, range.partition()));
             }
-            return committedOffset
-                    + Math.clamp(
-                            target.shift, range.startOffset() - committedOffset, range.endOffset() - committedOffset);
+            OffsetGaps gaps = gapQueries.fetchGaps(range.partition());
+            long shift = Math.clamp(
+                    target.shift,
+                    gaps.countRecords(committedOffset, range.startOffset()),
+                    gaps.countRecords(committedOffset, range.endOffset()));
+            return Math.min(range.endOffset(), gaps.findRecordOffset(gaps.countRecordsBelow(committedOffset) + shift));
         }
         if (target.isEarliest) {
             return range.startOffset();

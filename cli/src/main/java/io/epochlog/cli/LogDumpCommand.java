@@ -1,23 +1,19 @@
 package io.epochlog.cli;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.server.disk.FileDisk;
 import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.QuarantineReader;
 import io.epochlog.storage.StoreInspector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
@@ -59,7 +55,8 @@ final class LogDumpCommand implements Callable<Integer> {
         @Option(
                 names = "--quarantine",
                 paramLabel = "FILE",
-                description = "Print the batches of this quarantine file, also while its broker runs.")
+                description =
+                        "Print the intact batches of this quarantined file of any kind, also while its broker runs.")
         @Nullable
         Path quarantineFile;
     }
@@ -101,47 +98,6 @@ final class LogDumpCommand implements Callable<Integer> {
 
     record WalEntry(String type, @Nullable String partition, String details) {}
 
-    record DumpedRecord(
-            long offset,
-            long timestamp,
-            @Nullable Object key,
-            @Nullable Object value) {}
-
-    record DumpedBatch(
-            long baseOffset,
-            long lastOffset,
-            int leaderEpoch,
-            long producerId,
-            int producerEpoch,
-            int baseSequence,
-            String compression,
-            int sizeBytes,
-            @Nullable List<DumpedRecord> records) {
-        String formatText() {
-            StringJoiner lines = new StringJoiner("\n")
-                    .add(
-                            "offsets=%d..%d leaderEpoch=%d producerId=%d producerEpoch=%d baseSequence=%d compression=%s sizeBytes=%d"
-                                    .formatted(
-                                            baseOffset,
-                                            lastOffset,
-                                            leaderEpoch,
-                                            producerId,
-                                            producerEpoch,
-                                            baseSequence,
-                                            compression,
-                                            sizeBytes));
-            if (records != null) {
-                records.forEach(record -> lines.add("  offset=%d timestamp=%d key=%s value=%s"
-                        .formatted(
-                                record.offset(),
-                                record.timestamp(),
-                                OutputOptions.formatJson(record.key()),
-                                OutputOptions.formatJson(record.value()))));
-            }
-            return lines.toString();
-        }
-    }
-
     @Mixin
     OutputOptions output;
 
@@ -177,14 +133,31 @@ final class LogDumpCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path quarantineFile = selection.quarantineFile;
         if (quarantineFile != null) {
-            StoreInspector.visitQuarantinedBatches(
-                    FileDisk.openReadOnly(quarantineFile), quarantineFile.toString(), this::printBatch);
+            printQuarantineFile(quarantineFile);
         } else if (directory != null) {
             printStore(directory);
         } else {
             throw new ParameterException(command.commandLine(), "Missing required option: '--data-directory=DIR'");
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    private void printQuarantineFile(Path path) throws IOException {
+        try (DiskFile file = FileDisk.openReadOnly(path)) {
+            QuarantineReader reader = new QuarantineReader(path.toString(), file.getSize(), file::read);
+            QuarantineReader.Batch batch = reader.readBatch();
+            if (batch == null) {
+                command.commandLine().getErr().println(path + " holds no intact record batch");
+            }
+            while (batch != null && printBatch(batch.partitionId(), batch.bytes())) {
+                batch = reader.readBatch();
+            }
+            List<Long> damagedPositions = reader.getDamagedPositions();
+            if (!damagedPositions.isEmpty()) {
+                throw new CommandException("skipped %d damaged or incomplete batches of %s, the first at position=%d"
+                        .formatted(damagedPositions.size(), path, damagedPositions.getFirst()));
+            }
+        }
     }
 
     private void printStore(Path directory) throws IOException {
@@ -196,7 +169,8 @@ final class LogDumpCommand implements Callable<Integer> {
         try (FileDisk disk = FileDisk.lockDirectory(directory)) {
             StoreInspector inspector = StoreInspector.open(disk);
             if (selection.partition != null) {
-                inspector.visitBatches(parsePartitionId(selection.partition), startOffset, this::printBatch);
+                inspector.visitBatches(
+                        parsePartitionId(selection.partition), startOffset, batch -> printBatch(null, batch));
 
             } else if (selection.isWal) {
                 inspector.visitWalEntries(this::printWalEntry);
@@ -237,37 +211,13 @@ final class LogDumpCommand implements Callable<Integer> {
     }
 
     /** Returns whether to continue, which a closed pipe also ends. */
-    private boolean printBatch(ByteBuffer bytes) {
+    private boolean printBatch(@Nullable PartitionId partitionId, ByteBuffer bytes) {
         if (batchCount++ >= maxBatchCount) {
             return false;
         }
-        RecordBatch batch =
-                MemoryRecords.readableRecords(bytes).batches().iterator().next();
-        DumpedBatch dumped = new DumpedBatch(
-                batch.baseOffset(),
-                batch.lastOffset(),
-                batch.partitionLeaderEpoch(),
-                batch.producerId(),
-                batch.producerEpoch(),
-                batch.baseSequence(),
-                batch.compressionType().name,
-                batch.sizeInBytes(),
-                includesRecords ? readRecords(batch) : null);
+        DumpedBatch dumped = DumpedBatch.createFrom(partitionId, bytes, includesRecords);
         output.print(dumped, dumped::formatText);
         return !System.out.checkError();
-    }
-
-    private static List<DumpedRecord> readRecords(RecordBatch batch) {
-        List<DumpedRecord> records = new ArrayList<>();
-        for (Record record : batch) {
-            records.add(new DumpedRecord(
-                    record.offset(), record.timestamp(), convertToJson(record.key()), convertToJson(record.value())));
-        }
-        return records;
-    }
-
-    private static @Nullable Object convertToJson(@Nullable ByteBuffer bytes) {
-        return bytes == null ? null : RecordPrinter.convertToJson(Utils.toArray(bytes));
     }
 
     /** Accepts the topic ID as a UUID, as in file names and broker logs, or in the base64 form of Kafka's tools. */

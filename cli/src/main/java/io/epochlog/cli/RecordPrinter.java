@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Writes consumed records, one per line, as raw bytes or as JSON. */
@@ -40,9 +41,7 @@ final class RecordPrinter {
 
     void printRecord(ConsumerRecord<byte[], byte[]> record) throws IOException {
         if (isJson) {
-            List<JsonHeader> headers = Stream.of(record.headers().toArray())
-                    .map(header -> new JsonHeader(header.key(), convertToJson(header.value())))
-                    .toList();
+            List<JsonHeader> headers = convertHeaders(record.headers().toArray());
             JsonRecord json = new JsonRecord(
                     record.topic(),
                     record.partition(),
@@ -85,5 +84,11 @@ final class RecordPrinter {
         } catch (CharacterCodingException e) {
             return Map.of("base64", Base64.getEncoder().encodeToString(bytes));
         }
+    }
+
+    static List<JsonHeader> convertHeaders(Header[] headers) {
+        return Stream.of(headers)
+                .map(header -> new JsonHeader(header.key(), convertToJson(header.value())))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.GapQueries;
 import io.epochlog.cli.operator.HealthReport;
 import io.epochlog.launcher.ClusterMetadata;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
@@ -20,7 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
-/** One reading of a cluster for {@code cluster top}. Offsets that were unavailable are absent. */
+/** One reading of a cluster for {@code cluster top}. Offsets exclude the gaps of forced elections. Those that were unavailable are absent. */
 record TopSample(
         long timeNanos,
         HealthReport health,
@@ -44,7 +46,21 @@ record TopSample(
                             .flatMap(topic -> TopicQueries.listLedPartitions(topic).stream())
                             .toList(),
                     OffsetSpec.latest());
-            return new TopSample(System.nanoTime(), health, metadata.liveBrokers(), topics, groups, endOffsets);
+            GapQueries gaps = new GapQueries(
+                    connection,
+                    Stream.concat(Stream.of(endOffsets), groups.stream().map(Group::committedOffsets))
+                            .toList());
+            List<Group> groupsWithoutGaps = groups.stream()
+                    .map(group ->
+                            new Group(group.groupId(), group.state(), gaps.subtractGaps(group.committedOffsets())))
+                    .toList();
+            return new TopSample(
+                    System.nanoTime(),
+                    health,
+                    metadata.liveBrokers(),
+                    topics,
+                    groupsWithoutGaps,
+                    gaps.subtractGaps(endOffsets));
         } catch (ExecutionException e) {
             return new TopSample(
                     System.nanoTime(), HealthReport.createUnreachable(e), List.of(), List.of(), List.of(), Map.of());

@@ -49,7 +49,19 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return countRecordsBelow(endOffset) - countRecordsBelow(startOffset);
     }
 
-    private long countRecordsBelow(long offset) {
+    /** The inverse of {@link #countRecordsBelow}: returns the offset of the record that {@code recordCount} others precede. */
+    public long findRecordOffset(long recordCount) {
+        long offset = recordCount;
+        for (OffsetGap gap : gaps) {
+            if (countRecordsBelow(gap.endOffset()) <= recordCount) {
+                offset = gap.endOffset() + recordCount - countRecordsBelow(gap.endOffset());
+            }
+        }
+        return offset;
+    }
+
+    /** Returns {@code offset} without the offsets in gaps below it. */
+    public long countRecordsBelow(long offset) {
         long recordCount = offset;
         long previousEndOffset = 0;
         for (OffsetGap gap : gaps) {

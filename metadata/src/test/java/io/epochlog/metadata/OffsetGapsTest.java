@@ -29,6 +29,8 @@ final class OffsetGapsTest {
             for (int offset = 1; offset <= OFFSET_LIMIT + 1; offset++) {
                 assertThat(gaps.skipForward(offset)).isEqualTo(unusedOffsets.nextClearBit(offset));
                 assertThat(gaps.skipBackward(offset)).isEqualTo(unusedOffsets.previousClearBit(offset - 1) + 1L);
+                assertThat(gaps.findRecordOffset(gaps.countRecordsBelow(offset)))
+                        .isEqualTo(unusedOffsets.nextClearBit(offset));
                 assertThat(gaps.isDiverged(offset))
                         .isEqualTo(unusedOffsets.get(offset - 1) && unusedOffsets.get(offset));
                 assertThat(gaps.countRecords(1, offset))

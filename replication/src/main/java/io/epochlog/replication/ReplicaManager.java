@@ -80,7 +80,7 @@ public final class ReplicaManager implements LocalReplicas {
         runtime.metrics()
                 .registerGaugeFamily(new GaugeFamily(
                         "partition_high_watermark",
-                        "The end of the committed records of each led partition.",
+                        "The end of the committed records of each led partition, without offset gaps.",
                         List.of("topic", "partition"),
                         runtime.loop(),
                         this::collectHighWatermarks));
@@ -168,7 +168,10 @@ public final class ReplicaManager implements LocalReplicas {
             PartitionId partitionId = leader.getPartitionId();
             Topic topic = controller.getImage().findTopic(partitionId.topicId());
             if (topic != null && leader.isEpochCommitted()) {
-                sink.addSample(leader.getLog().getHighWatermark(), topic.name(), Integer.toString(partitionId.index()));
+                sink.addSample(
+                        leader.getGaps().countRecordsBelow(leader.getLog().getHighWatermark()),
+                        topic.name(),
+                        Integer.toString(partitionId.index()));
             }
         }));
     }

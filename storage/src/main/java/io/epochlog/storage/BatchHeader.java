@@ -19,6 +19,7 @@ public final class BatchHeader {
     private static final int PRODUCER_EPOCH_POSITION = 51;
     private static final int FIRST_SEQUENCE_POSITION = 53;
     private static final int COMPRESSION_MASK = 0x07;
+    private static final int RECORD_COUNT_POSITION = 57;
 
     private BatchHeader() {}
 
@@ -51,6 +52,10 @@ public final class BatchHeader {
 
     static long getBaseTimestampMs(ByteBuffer buffer, int position) {
         return buffer.getLong(position + BASE_TIMESTAMP_POSITION);
+    }
+
+    public static int getRecordCount(ByteBuffer buffer, int position) {
+        return buffer.getInt(position + RECORD_COUNT_POSITION);
     }
 
     public static long getMaxTimestampMs(ByteBuffer buffer, int position) {

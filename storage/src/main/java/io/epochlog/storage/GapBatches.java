@@ -7,7 +7,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The batches that fill a forced election's offset gap, so that stored offsets stay contiguous. They have no records. */
 public final class GapBatches {
-    private static final int RECORD_COUNT_POSITION = 57;
 
     private GapBatches() {}
 
@@ -35,7 +34,7 @@ public final class GapBatches {
 
     /** No producer can append a batch without records. */
     public static boolean isGapBatch(ByteBuffer buffer, int position) {
-        return buffer.getInt(position + RECORD_COUNT_POSITION) == 0;
+        return BatchHeader.getRecordCount(buffer, position) == 0;
     }
 
     /** Returns the part of {@code batches} before the first gap batch. */

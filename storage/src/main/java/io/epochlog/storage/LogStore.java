@@ -52,6 +52,8 @@ public interface LogStore {
     /** Deletes a log and its files, if it exists. The same partition can be created again at once. */
     void deleteLog(PartitionId partitionId);
 
+    QuarantineDirectory getQuarantine();
+
     /** Runs {@code callback} once every change made before this call is durable; never inside the call. */
     void awaitDurable(Runnable callback);
 

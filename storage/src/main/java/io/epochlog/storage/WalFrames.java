@@ -123,9 +123,8 @@ final class WalFrames {
                 throw new MalformedDataException(
                         "entry at address=" + address + " has kind=" + kind + " and sizeBytes=" + sizeBytes);
             }
-            if (kind == APPEND_KIND) {
-                PartitionId partitionId =
-                        new PartitionId(new UUID(header.getLong(5), header.getLong(13)), header.getInt(21));
+            PartitionId partitionId = findAppendPartition(header);
+            if (partitionId != null) {
                 handler.handleAppend(
                         partitionId,
                         header.getLong(25),
@@ -139,6 +138,13 @@ final class WalFrames {
             }
             address += sizeBytes;
         }
+    }
+
+    /** Returns the partition in an entry's header, or null if the entry is not an append. */
+    static @Nullable PartitionId findAppendPartition(ByteBuffer header) {
+        return header.get(4) == APPEND_KIND
+                ? new PartitionId(new UUID(header.getLong(5), header.getLong(13)), header.getInt(21))
+                : null;
     }
 
     private static long getEndAddress(long frameAddress, int payloadBytes) {

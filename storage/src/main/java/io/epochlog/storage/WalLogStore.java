@@ -162,6 +162,11 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public QuarantineDirectory getQuarantine() {
+        return new QuarantineDirectory(context);
+    }
+
+    @Override
     public void awaitDurable(Runnable callback) {
         wal.awaitDurable(callback);
     }

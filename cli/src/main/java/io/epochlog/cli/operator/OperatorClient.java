@@ -6,12 +6,15 @@ import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.wire.EncodedRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.metrics.Metrics;
@@ -20,6 +23,7 @@ import org.apache.kafka.common.network.ChannelState;
 import org.apache.kafka.common.network.NetworkSend;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -29,6 +33,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 final class OperatorClient implements OperatorTransport, AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
+    private static final String CLIENT_ID = "epochlog-cli";
     private static final long POLL_INTERVAL_MS = 50;
 
     private final Metrics metrics = new Metrics();
@@ -53,6 +58,19 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
 
     @Override
     public OperatorResponse sendRequest(Endpoint broker, OperatorRequest request) {
+        return exchangeFrames(
+                broker,
+                OperatorProtocol.encodeRequest(request, CLIENT_ID, ++correlationId),
+                payload -> OperatorProtocol.decodeResponse(payload, correlationId));
+    }
+
+    /** Sends a request of Kafka's protocol, for what the stock clients hide. */
+    ApiMessage sendKafkaRequest(Endpoint broker, ApiMessage request, int version) {
+        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, CLIENT_ID, ++correlationId);
+        return exchangeFrames(broker, encoded.payload(), encoded.decoder()::decodeResponse);
+    }
+
+    private <T> T exchangeFrames(Endpoint broker, ByteBuffer request, Function<ByteBuffer, T> decoder) {
         String address = formatAddress(broker);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         try {
@@ -64,15 +82,11 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
                         Selectable.USE_DEFAULT_BUFFER_SIZE);
             }
             pollUntil(address, deadlineNanos, () -> selector.isChannelReady(address));
-            selector.send(new NetworkSend(
-                    address,
-                    ByteBufferSend.sizePrefixed(
-                            OperatorProtocol.encodeRequest(request, "epochlog-cli", ++correlationId))));
+            selector.send(new NetworkSend(address, ByteBufferSend.sizePrefixed(request)));
             do {
                 pollOnce(address, deadlineNanos);
             } while (selector.completedReceives().isEmpty());
-            return OperatorProtocol.decodeResponse(
-                    selector.completedReceives().iterator().next().payload(), correlationId);
+            return decoder.apply(selector.completedReceives().iterator().next().payload());
         } catch (IOException | MalformedDataException e) {
             selector.close(address);
             throw new CommandException("no answer from the broker at " + address + ": " + e.getMessage(), e);

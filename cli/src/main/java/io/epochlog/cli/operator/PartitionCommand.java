@@ -1,10 +1,7 @@
 package io.epochlog.cli.operator;
 
-import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.cli.OutputOptions;
-import io.epochlog.kafka.operator.OperatorRequest;
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -19,9 +16,9 @@ import picocli.CommandLine.Parameters;
         name = "partition",
         description = "Inspect replicas and recover offline partitions.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {PartitionCommand.DescribeCommand.class, PartitionCommand.ForceElectionCommand.class})
+        subcommands = {PartitionCommand.DescribeCommand.class, ForceElectionCommand.class})
 public final class PartitionCommand {
-    private static final int DEFAULT_EPOCH_COUNT = 10;
+    static final int DEFAULT_EPOCH_COUNT = 10;
 
     @Command(
             name = "describe",
@@ -62,58 +59,6 @@ public final class PartitionCommand {
                     () -> reports.stream()
                             .map(report -> report.formatText(epochCount))
                             .collect(Collectors.joining("\n\n")));
-        }
-    }
-
-    @Command(
-            name = "force-election",
-            description =
-                    "Elect a leader for an offline partition. Acknowledged records that the new leader lacks are lost.")
-    static final class ForceElectionCommand implements Runnable {
-        @Mixin
-        ConnectionOptions connection;
-
-        @Mixin
-        OutputOptions output;
-
-        @Parameters(index = "0", paramLabel = "TOPIC", description = "Topic name.")
-        String topicName;
-
-        @Parameters(index = "1", paramLabel = "PARTITION", description = "Partition index.")
-        int partitionIndex;
-
-        @Option(
-                names = "--broker",
-                paramLabel = "ID",
-                description = "Broker to elect. Default: the live replica with the highest position.")
-        @Nullable
-        Integer brokerId;
-
-        @Option(
-                names = "--accept-data-loss",
-                description = "Run the election. Without it, the replicas are shown and nothing changes.")
-        boolean isDataLossAccepted;
-
-        @Override
-        public void run() {
-            PartitionReport report = ClusterView.queryCluster(connection, cluster -> {
-                Topic topic = cluster.fetchTopic(topicName);
-                List<Integer> indexes = ClusterView.selectPartitions(topic, partitionIndex);
-                if (isDataLossAccepted) {
-                    int candidateId = brokerId == null
-                            ? -1
-                            : cluster.getBroker(brokerId).identity().brokerId();
-                    cluster.executeRequest(new OperatorRequest.ForceElection(
-                            new PartitionId(topic.id(), partitionIndex), candidateId));
-                    topic = cluster.fetchTopic(topicName);
-                }
-                return PartitionReport.fetchReports(cluster, topic, indexes).getFirst();
-            });
-            output.print(report, () -> report.formatText(DEFAULT_EPOCH_COUNT));
-            if (!isDataLossAccepted) {
-                throw new CommandException(
-                        "nothing was changed; a forced election can lose acknowledged records, so it needs --accept-data-loss");
-            }
         }
     }
 }

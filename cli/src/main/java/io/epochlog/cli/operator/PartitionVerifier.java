@@ -3,6 +3,7 @@ package io.epochlog.cli.operator;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ final class PartitionVerifier {
 
     private final ClusterView cluster;
     private final PartitionId partitionId;
+    private final OffsetGaps gaps;
     private final Map<Integer, OffsetRange> rangesByBrokerId = new TreeMap<>();
     private final List<String> skippedReplicas = new ArrayList<>();
     private long comparedRecordCount;
@@ -47,9 +49,11 @@ final class PartitionVerifier {
     PartitionVerifier(
             ClusterView cluster,
             PartitionId partitionId,
+            OffsetGaps gaps,
             List<Integer> assignedBrokerIds,
             Map<Integer, ReplicaState> replicas) {
         this.cluster = cluster;
+        this.gaps = gaps;
         this.partitionId = partitionId;
         for (int brokerId : assignedBrokerIds) {
             ReplicaState replica = replicas.get(brokerId);
@@ -78,7 +82,7 @@ final class PartitionVerifier {
                         comparedRecordCount, comparedBytes, findDifference(brokerIds, offset, groups), skippedReplicas);
             }
             OperatorResponse.Checksum checksum = groups.keySet().iterator().next();
-            comparedRecordCount += checksum.endOffset() - offset;
+            comparedRecordCount += gaps.countRecords(offset, checksum.endOffset());
             comparedBytes += checksum.sizeBytes();
             offset = checksum.endOffset();
         }

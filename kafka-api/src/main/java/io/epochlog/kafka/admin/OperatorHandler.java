@@ -10,17 +10,21 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.PartitionLog;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.slf4j.Logger;
@@ -59,6 +63,22 @@ public final class OperatorHandler implements RequestDecoder {
                         new ControllerRequest.DescribeControllers(),
                         timeoutMs,
                         reply -> callback.accept(describeControllers(reply)));
+            case OperatorRequest.DescribeGaps(String name) ->
+                context.refresher().refreshImage(imageCurrent -> callback.accept(describeGaps(name, imageCurrent)));
+            case OperatorRequest.ListQuarantineFiles _ ->
+                context.store()
+                        .getQuarantine()
+                        .listFileNames(
+                                names -> callback.accept(new OperatorResponse.QuarantineFiles(names)),
+                                failure -> callback.accept(describeReadFailure(failure)));
+            case OperatorRequest.ReadQuarantineFile(String name, long position) ->
+                context.store()
+                        .getQuarantine()
+                        .readFile(
+                                name,
+                                position,
+                                range -> callback.accept(new OperatorResponse.QuarantineBytes(range)),
+                                failure -> callback.accept(describeReadFailure(failure)));
             case OperatorRequest.ChecksumRange range ->
                 new RangeChecksummer(context, range, callback).readNextBatches();
             case OperatorRequest.DeclareLost(BrokerIncarnation broker) ->
@@ -110,6 +130,23 @@ public final class OperatorHandler implements RequestDecoder {
         PartitionLeader leader = context.leaders()
                 .findServingLeader(context.getImage().findTopic(partitionId.topicId()), partitionId.index(), -1);
         return leader != null && leader.canCommit();
+    }
+
+    private OperatorResponse describeGaps(String name, boolean imageCurrent) {
+        OperatorResponse response = describeTopic(name, imageCurrent);
+        if (!(response instanceof OperatorResponse.TopicState(Topic topic))) {
+            return response;
+        }
+        Map<Integer, OffsetGaps> gapsByPartition = new TreeMap<>();
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            gapsByPartition.put(index, topic.partitions().get(index).getGaps());
+        }
+        gapsByPartition.values().removeIf(OffsetGaps::isEmpty);
+        return new OperatorResponse.TopicGaps(gapsByPartition);
+    }
+
+    private static OperatorResponse describeReadFailure(IOException failure) {
+        return new OperatorResponse.Failure("cannot read the quarantine: " + failure);
     }
 
     private OperatorResponse describeReplicas(List<PartitionId> partitionIds) {

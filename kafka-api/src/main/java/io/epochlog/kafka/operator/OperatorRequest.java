@@ -40,6 +40,18 @@ public sealed interface OperatorRequest {
     @WireTag(6)
     record ForceElection(PartitionId partitionId, int brokerId) implements OperatorRequest {}
 
+    /** Answered with {@code TopicGaps}. {@code TopicState} omits the gaps, so that 0.1.0's command line can read it. */
+    @WireTag(120)
+    record DescribeGaps(String topicName) implements OperatorRequest {}
+
+    /** Answered with the receiving broker's {@code QuarantineFiles}. */
+    @WireTag(121)
+    record ListQuarantineFiles() implements OperatorRequest {}
+
+    /** Answered with {@code QuarantineBytes}. */
+    @WireTag(122)
+    record ReadQuarantineFile(String fileName, long position) implements OperatorRequest {}
+
     /** Answered with {@code Success}. Ending the draining also ends a decommissioning. */
     @WireTag(20)
     record SetDraining(int brokerId, boolean draining) implements OperatorRequest {}

@@ -1,10 +1,13 @@
 package io.epochlog.kafka.operator;
 
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.storage.QuarantineDirectory;
 import java.util.List;
+import java.util.Map;
 
 /** The answer to an {@link OperatorRequest}. */
 public sealed interface OperatorResponse {
@@ -22,6 +25,16 @@ public sealed interface OperatorResponse {
 
     @WireTag(4)
     record TopicState(Topic topic) implements OperatorResponse {}
+
+    /** Omits the partitions that have no gap. */
+    @WireTag(120)
+    record TopicGaps(Map<Integer, OffsetGaps> gapsByPartition) implements OperatorResponse {}
+
+    @WireTag(121)
+    record QuarantineFiles(List<String> fileNames) implements OperatorResponse {}
+
+    @WireTag(122)
+    record QuarantineBytes(QuarantineDirectory.FileRange range) implements OperatorResponse {}
 
     @WireTag(5)
     record Replicas(List<ReplicaState> replicas) implements OperatorResponse {}

@@ -4,7 +4,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.StoreInspector;
+import io.epochlog.storage.QuarantineReader;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -71,14 +71,11 @@ public final class RemovedRecords {
     private void readQuarantine(SimulatedDisk disk, Set<ByteBuffer> batches) {
         for (String path : disk.listFiles("quarantine/")) {
             try {
-                if (path.endsWith(partitionId + ".batches")) {
-                    StoreInspector.visitQuarantinedBatches(disk.openForReading(path, false), path, batch -> {
-                        batches.add(batch);
-                        return true;
-                    });
+                if (partitionId.equals(QuarantineReader.findPartitionId(path))) {
+                    batches.addAll(QuarantineReader.readAllBatches(disk, path));
                 }
             } catch (IOException _) {
-                // A crash tore this file before the truncation, so a later file has its batches.
+                // An injected fault has damaged this file, so another disk must have its batches.
             }
         }
     }

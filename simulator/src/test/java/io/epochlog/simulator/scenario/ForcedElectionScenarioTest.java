@@ -7,7 +7,7 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.StoreInspector;
+import io.epochlog.storage.QuarantineReader;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -191,10 +191,8 @@ final class ForcedElectionScenarioTest {
         SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
         List<String> ranges = new ArrayList<>();
         for (String path : disk.listFiles("quarantine/")) {
-            StoreInspector.visitQuarantinedBatches(
-                    disk.openForReading(path, false),
-                    path,
-                    batch -> ranges.add("[" + BatchHeader.getBaseOffset(batch, 0) + ","
+            QuarantineReader.readAllBatches(disk, path)
+                    .forEach(batch -> ranges.add("[" + BatchHeader.getBaseOffset(batch, 0) + ","
                             + BatchHeader.getEndOffset(batch, 0) + ")"));
         }
         return ranges;

@@ -17,8 +17,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,8 @@ class BillingExampleTest {
 
     @TempDir
     Path directory;
+
+    private List<LogRecord> chargesOfDeletedTopics = List.of();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -61,6 +65,30 @@ class BillingExampleTest {
                 assertThat(readCharges(true)).isEqualTo(lostRecords);
             }
         }
+    }
+
+    @Test
+    void keepsChargesOfDeletedTopicAndChargesItsSuccessor() throws Exception {
+        fixture.getClients().createTopic(TOPIC, 1);
+        produceCharges(100, 5);
+        try (TestProcess process = createConsumer().start()) {
+            recreateTopic(waitForCharges(process));
+            produceCharges(200, 7);
+            waitForCharges(process);
+        }
+        recreateTopic(readCharges(false));
+        produceCharges(300, 2);
+
+        try (TestProcess process = createConsumer().start()) {
+            assertThat(waitForCharges(process)).hasSize(14);
+            assertThat(readCharges(true)).isEmpty();
+        }
+    }
+
+    private void recreateTopic(List<LogRecord> charges) throws Exception {
+        chargesOfDeletedTopics = charges;
+        fixture.runCommand("topic", "delete", TOPIC).assertSuccess();
+        fixture.getClients().createTopic(TOPIC, 1);
     }
 
     private void forceElectionOfStaleBroker() {
@@ -105,7 +133,9 @@ class BillingExampleTest {
 
     /** Waits until the valid charges equal the log, and returns them. */
     private List<LogRecord> waitForCharges(TestProcess consumer) {
-        List<LogRecord> log = fixture.getClients().readTopic(TOPIC);
+        List<LogRecord> log = Stream.concat(
+                        chargesOfDeletedTopics.stream(), fixture.getClients().readTopic(TOPIC).stream())
+                .toList();
         assertThat(Polling.pollUntil(
                         StockClients.TIMEOUT, StockClients.POLL_TIMEOUT, () -> readCharges(false), log::equals))
                 .as(consumer::readErrorOutput)
@@ -120,7 +150,7 @@ class BillingExampleTest {
                 ResultSet row = database.createStatement()
                         .executeQuery(
                                 "SELECT partition_index, record_offset, account, cents FROM charges WHERE diverged = "
-                                        + diverged + " ORDER BY record_offset");
+                                        + diverged + " ORDER BY leader_epoch, record_offset");
                 while (row.next()) {
                     charges.add(new LogRecord(row.getInt(1), row.getLong(2), row.getString(3), row.getString(4)));
                 }

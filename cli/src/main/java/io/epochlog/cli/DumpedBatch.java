@@ -1,0 +1,95 @@
+package io.epochlog.cli;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.BatchHeader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** A batch as {@code log dump} prints it. {@code partition} is set only for a quarantined file. */
+record DumpedBatch(
+        @Nullable String partition,
+        long baseOffset,
+        long lastOffset,
+        int leaderEpoch,
+        long producerId,
+        int producerEpoch,
+        int baseSequence,
+        String compression,
+        int sizeBytes,
+        int recordCount,
+        @Nullable List<DumpedRecord> records) {
+    record DumpedRecord(
+            long offset,
+            long timestamp,
+            @Nullable Object key,
+            @Nullable Object value,
+            List<RecordPrinter.JsonHeader> headers) {
+        String formatText() {
+            return "  offset=%d timestamp=%d key=%s value=%s%s"
+                    .formatted(
+                            offset,
+                            timestamp,
+                            OutputOptions.formatJson(key),
+                            OutputOptions.formatJson(value),
+                            headers.isEmpty() ? "" : " headers=" + OutputOptions.formatJson(headers));
+        }
+    }
+
+    static DumpedBatch createFrom(@Nullable PartitionId partitionId, ByteBuffer bytes, boolean includesRecords) {
+        RecordBatch batch =
+                MemoryRecords.readableRecords(bytes).batches().iterator().next();
+        return new DumpedBatch(
+                partitionId == null ? null : partitionId.toString(),
+                batch.baseOffset(),
+                batch.lastOffset(),
+                batch.partitionLeaderEpoch(),
+                batch.producerId(),
+                batch.producerEpoch(),
+                batch.baseSequence(),
+                batch.compressionType().name,
+                batch.sizeInBytes(),
+                BatchHeader.getRecordCount(bytes, 0),
+                includesRecords ? readRecords(batch) : null);
+    }
+
+    String formatText() {
+        StringJoiner lines = new StringJoiner("\n")
+                .add(
+                        "offsets=%d..%d leaderEpoch=%d producerId=%d producerEpoch=%d baseSequence=%d compression=%s sizeBytes=%d recordCount=%d%s"
+                                .formatted(
+                                        baseOffset,
+                                        lastOffset,
+                                        leaderEpoch,
+                                        producerId,
+                                        producerEpoch,
+                                        baseSequence,
+                                        compression,
+                                        sizeBytes,
+                                        recordCount,
+                                        partition == null ? "" : " partition=" + partition));
+        if (records != null) {
+            records.forEach(record -> lines.add(record.formatText()));
+        }
+        return lines.toString();
+    }
+
+    private static List<DumpedRecord> readRecords(RecordBatch batch) {
+        List<DumpedRecord> records = new ArrayList<>();
+        for (Record record : batch) {
+            records.add(new DumpedRecord(
+                    record.offset(),
+                    record.timestamp(),
+                    RecordPrinter.convertToJson(Utils.toNullableArray(record.key())),
+                    RecordPrinter.convertToJson(Utils.toNullableArray(record.value())),
+                    RecordPrinter.convertHeaders(record.headers())));
+        }
+        return records;
+    }
+}

@@ -1,0 +1,148 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.OffsetGaps;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.EpochHistory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The batches in one partition's quarantined files that are not in its log, each once. */
+final class PartitionQuarantine {
+    private final ReplicaState leaderLog;
+    private final OffsetGaps gaps;
+    private final EpochHistory history = new EpochHistory();
+    private final NavigableMap<LogPosition, RemovedBatch> batches = new TreeMap<>();
+    private final List<String> fileLocations = new ArrayList<>();
+    private final List<String> problems = new ArrayList<>();
+
+    /** The offsets from {@code startOffset} up to {@code endOffset}, which is excluded. */
+    record RemovedRange(int epoch, long startOffset, long endOffset) {}
+
+    PartitionQuarantine(ReplicaState leaderLog, OffsetGaps gaps, List<QuarantineFile> files) {
+        this.leaderLog = leaderLog;
+        this.gaps = gaps;
+        leaderLog.history().forEach(history::addEntry);
+        files.forEach(this::addFile);
+    }
+
+    ReplicaState getLeaderLog() {
+        return leaderLog;
+    }
+
+    OffsetGaps getGaps() {
+        return gaps;
+    }
+
+    /** Returns the batches in the order in which leaders appended them. */
+    List<RemovedBatch> listBatches() {
+        return List.copyOf(batches.values());
+    }
+
+    /** Returns the files that hold removed batches. */
+    List<String> getFileLocations() {
+        return fileLocations;
+    }
+
+    /** Returns why a file could not be read in full. */
+    List<String> getProblems() {
+        return problems;
+    }
+
+    List<RemovedRange> listRanges() {
+        List<RemovedRange> ranges = new ArrayList<>();
+        batches.forEach((position, batch) -> {
+            boolean continuesRange = !ranges.isEmpty()
+                    && ranges.getLast().epoch() == position.epoch()
+                    && ranges.getLast().endOffset() == position.offset();
+            long startOffset = continuesRange ? ranges.removeLast().startOffset() : position.offset();
+            ranges.add(new RemovedRange(position.epoch(), startOffset, batch.getEndOffset()));
+        });
+        return ranges;
+    }
+
+    /** Returns the gap of the forced election that removed the batch at {@code position}, or null if none did. */
+    @Nullable
+    OffsetGap findGap(LogPosition position) {
+        return gaps.gaps().stream()
+                .filter(gap -> gap.epoch() > position.epoch()
+                        && gap.startOffset() <= position.offset()
+                        && position.offset() < gap.endOffset())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void addFile(QuarantineFile file) {
+        List<RemovedBatch> fileBatches = new ArrayList<>();
+        int damagedCount;
+        try {
+            damagedCount = file.visitBatches(batch -> fileBatches.add(describeBatch(file, batch)));
+        } catch (IOException e) {
+            problems.add("cannot read " + file.getLocation() + ": " + e.getMessage());
+            return;
+        }
+        List<RemovedBatch> removedBatches = new ArrayList<>();
+        for (int index = 0; index < fileBatches.size(); index++) {
+            RemovedBatch batch = fileBatches.get(index);
+            if (batch.recordCount() == 0 || isInLog(batch.position())) {
+                continue;
+            }
+            if (damagedCount == 0 && isIsolated(fileBatches, index)) {
+                problems.add(file.getLocation() + " has a batch with the damaged position " + batch.position());
+            } else {
+                removedBatches.add(batch);
+            }
+        }
+        removedBatches.forEach(batch -> {
+            OffsetGap gap = findGap(batch.position());
+            batches.putIfAbsent(
+                    batch.position(),
+                    batch.withDivergenceOffset(
+                            gap != null
+                                    ? gap.startOffset()
+                                    : removedBatches.getFirst().position().offset()));
+        });
+        if (!removedBatches.isEmpty()) {
+            fileLocations.add(file.getLocation());
+        }
+        if (damagedCount > 0 && (fileBatches.isEmpty() || !removedBatches.isEmpty())) {
+            problems.add(file.getLocation() + " has " + damagedCount + " damaged or incomplete batches");
+        }
+    }
+
+    /** The CRC does not cover a batch's offset, and a wrong one would make a batch of the log look removed. */
+    private static boolean isIsolated(List<RemovedBatch> fileBatches, int index) {
+        return fileBatches.size() > 1 && !isContinuedAt(fileBatches, index) && !isContinuedAt(fileBatches, index + 1);
+    }
+
+    private static boolean isContinuedAt(List<RemovedBatch> fileBatches, int index) {
+        return index > 0
+                && index < fileBatches.size()
+                && (fileBatches.get(index - 1).recordCount() == 0
+                        || fileBatches.get(index - 1).getEndOffset()
+                                == fileBatches.get(index).position().offset());
+    }
+
+    private static RemovedBatch describeBatch(QuarantineFile file, ByteBuffer batch) {
+        return new RemovedBatch(
+                RemovedBatch.readPosition(batch),
+                BatchHeader.getRecordCount(batch, 0),
+                file,
+                0,
+                RecordIdentity.deriveRestoreProducerId(batch),
+                RecordIdentity.listIdentities(RemovedBatch.decodeBatch(batch)));
+    }
+
+    /** An epoch and an offset identify a record, also below the log start. A replica with damage quarantines such records. */
+    private boolean isInLog(LogPosition position) {
+        return position.offset() < leaderLog.logEndOffset()
+                && history.findEpochAt(position.offset()) == position.epoch();
+    }
+}

@@ -1,0 +1,162 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.cli.OutputOptions;
+import io.epochlog.cli.Table;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.OffsetGaps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.common.TopicPartition;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Shows what forced elections removed, and which groups that concerns. */
+@Command(
+        name = "list",
+        description = "List the removed offset ranges, their quarantined copies and the affected groups.",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:complete",
+            "1:failed",
+            "2:invalid arguments",
+            "3:incomplete: a broker, file or partition was unavailable"
+        })
+final class QuarantineListCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions connection;
+
+    @Mixin
+    OutputOptions output;
+
+    @Mixin
+    QuarantineCatalog.Selection selection;
+
+    /** A committed offset's relation to the partition's last gap. */
+    enum GroupPosition {
+        /** The group has committed no removed record. */
+        BEFORE_GAP,
+        /** The group has committed the removed records below its offset. */
+        DIVERGED,
+        /** The group has resumed, so its offset no longer shows which removed records it read. */
+        AFTER_GAP
+    }
+
+    record AffectedGroup(String groupId, long committedOffset, GroupPosition position) {}
+
+    record PartitionEntry(
+            String topic,
+            int partition,
+            List<OffsetGap> gaps,
+            List<PartitionQuarantine.RemovedRange> removedRanges,
+            List<String> files,
+            List<AffectedGroup> groups) {
+        String formatText() {
+            StringJoiner lines = new StringJoiner("\n  ").add(topic + "-" + partition);
+            gaps.forEach(gap ->
+                    lines.add("the forced election of epoch %d ended the log at offset %d; new records start at %d"
+                            .formatted(gap.epoch(), gap.startOffset(), gap.endOffset())));
+            removedRanges.forEach(range -> lines.add("removed: %d:[%d,%d), %d records"
+                    .formatted(
+                            range.epoch(),
+                            range.startOffset(),
+                            range.endOffset(),
+                            range.endOffset() - range.startOffset())));
+            if (removedRanges.isEmpty()) {
+                lines.add("no quarantined record was found");
+            }
+            files.forEach(file -> lines.add("copy: " + file));
+            groups.forEach(group -> lines.add("group %s: committed offset %d, %s"
+                    .formatted(
+                            Table.formatCell(group.groupId()),
+                            group.committedOffset(),
+                            group.position().name().toLowerCase(Locale.ROOT).replace('_', ' '))));
+            return lines.toString();
+        }
+
+        void addGroup(String groupId, long committedOffset) {
+            OffsetGaps allGaps = new OffsetGaps(gaps);
+            GroupPosition position;
+            if (allGaps.isDiverged(committedOffset)) {
+                position = GroupPosition.DIVERGED;
+            } else {
+                position = committedOffset < allGaps.getMinRecordOffset()
+                        ? GroupPosition.BEFORE_GAP
+                        : GroupPosition.AFTER_GAP;
+            }
+            groups.add(new AffectedGroup(groupId, committedOffset, position));
+        }
+    }
+
+    record Report(List<PartitionEntry> partitions, List<String> problems) {
+        String formatText() {
+            return (partitions.isEmpty()
+                            ? "No records were removed."
+                            : partitions.stream()
+                                    .map(PartitionEntry::formatText)
+                                    .collect(Collectors.joining("\n\n")))
+                    + QuarantineCommand.formatProblems(problems);
+        }
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Report report = ClusterView.queryCluster(connection, cluster -> {
+            QuarantineCatalog catalog = new QuarantineCatalog(cluster, selection);
+            List<PartitionEntry> entries = new ArrayList<>();
+            catalog.visitPartitions((topic, index, quarantine) -> entries.add(new PartitionEntry(
+                    topic.name(),
+                    index,
+                    quarantine.getGaps().gaps(),
+                    quarantine.listRanges(),
+                    quarantine.getFileLocations(),
+                    new ArrayList<>())));
+            entries.removeIf(
+                    entry -> entry.gaps().isEmpty() && entry.removedRanges().isEmpty());
+            return new Report(entries, catalog.getProblems());
+        });
+        try (Admin admin = connection.createAdmin()) {
+            addGroups(
+                    admin,
+                    report.partitions().stream()
+                            .filter(entry -> !entry.gaps().isEmpty())
+                            .collect(Collectors.toMap(
+                                    entry -> new TopicPartition(entry.topic(), entry.partition()), entry -> entry)));
+        } catch (ExecutionException e) {
+            report.problems().add("cannot read the committed offsets: " + e.getMessage());
+        }
+        output.print(report, report::formatText);
+        return QuarantineCommand.getExitCode(report.problems());
+    }
+
+    private static void addGroups(Admin admin, Map<TopicPartition, PartitionEntry> entries)
+            throws ExecutionException, InterruptedException {
+        Map<String, ListConsumerGroupOffsetsSpec> requests = new HashMap<>();
+        if (!entries.isEmpty()) {
+            admin.listGroups()
+                    .all()
+                    .get()
+                    .forEach(group -> requests.put(group.groupId(), new ListConsumerGroupOffsetsSpec()));
+        }
+        if (requests.isEmpty()) {
+            return;
+        }
+        new TreeMap<>(admin.listConsumerGroupOffsets(requests).all().get())
+                .forEach((groupId, offsets) -> offsets.forEach((partition, committed) -> {
+                    PartitionEntry entry = entries.get(partition);
+                    if (entry != null && committed != null) {
+                        entry.addGroup(groupId, committed.offset());
+                    }
+                }));
+    }
+}

@@ -1,0 +1,41 @@
+package io.epochlog.cli.operator;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.BatchHeader;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * A quarantined batch that its partition's log lacks, without its content.
+ *
+ * @param file the first file that holds it
+ * @param divergenceOffset where the log that held it diverged; a producer's retry of the batch is not below this offset
+ */
+record RemovedBatch(
+        LogPosition position,
+        int recordCount,
+        QuarantineFile file,
+        long divergenceOffset,
+        long restoreProducerId,
+        List<RecordIdentity> identities) {
+    long getEndOffset() {
+        return position.offset() + recordCount;
+    }
+
+    static LogPosition readPosition(ByteBuffer batch) {
+        return new LogPosition(BatchHeader.getLeaderEpoch(batch, 0), BatchHeader.getBaseOffset(batch, 0));
+    }
+
+    static RecordBatch decodeBatch(ByteBuffer batch) {
+        return MemoryRecords.readableRecords(batch.duplicate())
+                .batches()
+                .iterator()
+                .next();
+    }
+
+    RemovedBatch withDivergenceOffset(long offset) {
+        return new RemovedBatch(position, recordCount, file, offset, restoreProducerId, identities);
+    }
+}

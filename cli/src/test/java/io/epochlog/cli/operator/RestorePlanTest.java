@@ -1,0 +1,216 @@
+package io.epochlog.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochlog.cli.CommandException;
+import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.OffsetGaps;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.EpochEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+
+/** The log is {@code 1:[0,3)}, followed by the forced epoch 5, whose gap ends at offset 1,000. */
+final class RestorePlanTest {
+    private static final long GAP_END = 1_000;
+    private static final long PRODUCER_ID = 7;
+
+    private final List<ByteBuffer> log = new ArrayList<>();
+    private long deletedOffset;
+    private long logStartOffset;
+    private int remainingAppendCount = Integer.MAX_VALUE;
+
+    /** Does not deduplicate, so that a plan which appends a batch twice fails the test. */
+    private final RestoreTarget target = new RestoreTarget() {
+        @Override
+        public MemoryRecords fetchBatches(long offset) {
+            return MemoryRecords.readableRecords(log.stream()
+                    .filter(batch -> BatchHeader.getEndOffset(batch, 0) > offset)
+                    .findFirst()
+                    .orElseThrow());
+        }
+
+        @Override
+        public void appendBatch(MemoryRecords batch) {
+            ByteBuffer bytes = batch.buffer();
+            BatchHeader.assignPosition(bytes, 0, Math.max(GAP_END, getLogEndOffset()), 5);
+            log.add(bytes);
+            if (--remainingAppendCount == 0) {
+                throw new CommandException("the response was lost");
+            }
+        }
+    };
+
+    private record InMemoryFile(List<ByteBuffer> batches) implements QuarantineFile {
+        @Override
+        public String getName() {
+            return "file";
+        }
+
+        @Override
+        public String getLocation() {
+            return "memory";
+        }
+
+        @Override
+        public int visitBatches(Consumer<ByteBuffer> visitor) {
+            batches.forEach(visitor);
+            return 0;
+        }
+    }
+
+    @Test
+    void appendsOverlappingCopiesOnceAndInOrderAcrossInterruptedRuns() throws IOException {
+        List<ByteBuffer> batches = List.of(
+                createBatch(1, 2, 0, 2, "kept"),
+                createBatch(1, 3, 0, 3, "a", "b"),
+                createBatch(1, 5, 0, 5, "c"),
+                createBatch(2, 6, 0, 6, "d"));
+        QuarantineFile[] files = {new InMemoryFile(batches.subList(2, 4)), new InMemoryFile(batches.subList(0, 3))};
+        assertThat(readQuarantine(files).listRanges())
+                .containsExactly(
+                        new PartitionQuarantine.RemovedRange(1, 3, 6), new PartitionQuarantine.RemovedRange(2, 6, 7));
+        remainingAppendCount = 2;
+        assertThatThrownBy(() -> restoreRecords(files)).hasMessage("the response was lost");
+
+        assertThat(restoreRecords(files).countRecords(RestorePlan.Status.MISSING))
+                .isEqualTo(1);
+        assertThat(restoreRecords(files).countRecords(RestorePlan.Status.RESTORED))
+                .isEqualTo(4);
+        assertThat(listValues()).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void skipsRecordsThatTheirProducerSentAgain() throws IOException {
+        log.add(createBatch(5, GAP_END, 0, 3, "unchanged"));
+        log.add(createBatch(5, GAP_END + 1, 1, 0, "equal"));
+
+        RestorePlan plan = restoreRecords(
+                createFile(createBatch(1, 3, 0, 3, "unchanged"), createBatch(1, 4, 0, 4, "equal", "lost", "equal")));
+
+        assertThat(plan.countRecords(RestorePlan.Status.RETRIED)).isEqualTo(2);
+        assertThat(listValues()).containsExactly("unchanged", "equal", "equal", "lost");
+    }
+
+    @Test
+    void restoresOneOfTwoRemovedAttempts() throws IOException {
+        QuarantineFile firstAttempt = createFile(createBatch(1, 4, 0, 3, "a"));
+        QuarantineFile secondAttempt = createFile(createBatch(2, 3, 0, 3, "a"));
+
+        restoreRecords(firstAttempt, secondAttempt);
+        restoreRecords(firstAttempt);
+
+        assertThat(listValues()).containsExactly("a");
+    }
+
+    @Test
+    void keepsEqualRecordsThatAreNotRetries() throws IOException {
+        restoreRecords(createFile(
+                createBatch(1, 3, 0, 3, "a"),
+                createBatch(1, 4, 0, 4, "a"),
+                createBatch(1, 5, -1, -1, "b"),
+                createBatch(1, 6, -1, -1, "b")));
+
+        assertThat(listValues()).containsExactly("a", "a", "b", "b");
+    }
+
+    @Test
+    void neverRestoresDeletedRecords() throws IOException {
+        deletedOffset = 5;
+
+        RestorePlan plan = restoreRecords(createFile(createBatch(1, 3, 0, 3, "a"), createBatch(1, 4, 0, 4, "b", "c")));
+
+        assertThat(plan.countRecords(RestorePlan.Status.DELETED)).isEqualTo(2);
+        assertThat(listValues()).containsExactly("c");
+    }
+
+    @Test
+    void needsConsentOnceRetentionMayHaveDeletedSecondCopy() throws IOException {
+        log.add(createBatch(5, GAP_END, 1, 0, "expired"));
+        logStartOffset = GAP_END + 1;
+        QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "a"));
+
+        assertThat(restoreRecords(file).countRecords(RestorePlan.Status.UNCERTAIN))
+                .isEqualTo(1);
+        assertThat(listValues()).containsExactly("expired");
+        new RestorePlan(readQuarantine(file), target, true).appendMissingRecords();
+        assertThat(listValues()).containsExactly("expired", "a");
+    }
+
+    @Test
+    void reportsBatchOfTheLogWhoseOffsetIsDamaged() {
+        PartitionQuarantine quarantine = readQuarantine(createFile(
+                createBatch(1, 0, 0, 0, "a"), createBatch(1, 1 + 64, 0, 1, "b"), createBatch(1, 2, 0, 2, "c")));
+
+        assertThat(quarantine.listRanges()).isEmpty();
+        assertThat(quarantine.getProblems()).singleElement().asString().contains("damaged position");
+    }
+
+    @CanIgnoreReturnValue
+    private RestorePlan restoreRecords(QuarantineFile... files) throws IOException {
+        RestorePlan plan = new RestorePlan(readQuarantine(files), target, false);
+        plan.appendMissingRecords();
+        return plan;
+    }
+
+    private PartitionQuarantine readQuarantine(QuarantineFile... files) {
+        long endOffset = getLogEndOffset();
+        return new PartitionQuarantine(
+                new ReplicaState(
+                        new PartitionId(new UUID(1, 1), 0),
+                        List.of(new EpochEntry(1, 0), new EpochEntry(5, 3)),
+                        logStartOffset,
+                        endOffset,
+                        endOffset,
+                        new LogPosition(5, endOffset),
+                        0),
+                new OffsetGaps(List.of(new OffsetGap(5, 3, GAP_END, deletedOffset))),
+                List.of(files));
+    }
+
+    private long getLogEndOffset() {
+        return log.isEmpty() ? 3 : BatchHeader.getEndOffset(log.getLast(), 0);
+    }
+
+    private List<String> listValues() {
+        List<String> values = new ArrayList<>();
+        log.forEach(batch -> RemovedBatch.decodeBatch(batch).forEach(record -> values.add(Utils.utf8(record.value()))));
+        return values;
+    }
+
+    private static QuarantineFile createFile(ByteBuffer... batches) {
+        return new InMemoryFile(List.of(batches));
+    }
+
+    /** A {@code producerEpoch} of -1 gives a batch without a producer ID. */
+    private static ByteBuffer createBatch(
+            int leaderEpoch, long baseOffset, int producerEpoch, int firstSequence, String... values) {
+        SimpleRecord[] records = Stream.of(values)
+                .map(value -> new SimpleRecord(1, Utils.utf8(value)))
+                .toArray(SimpleRecord[]::new);
+        return MemoryRecords.withIdempotentRecords(
+                        baseOffset,
+                        Compression.NONE,
+                        producerEpoch < 0 ? -1 : PRODUCER_ID,
+                        (short) producerEpoch,
+                        firstSequence,
+                        leaderEpoch,
+                        records)
+                .buffer();
+    }
+}
