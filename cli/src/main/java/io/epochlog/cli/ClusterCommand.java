@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
             ClusterCommand.StopNodeCommand.class,
             ClusterCommand.AddBrokerCommand.class,
             ClusterCommand.StopCommand.class,
-            ClusterRebalanceCommand.class,
+            ClusterRebalanceCommand.class, ClusterRecoverCommand.class,
             ClusterHealthCommand.class,
             ClusterTopCommand.class,
             ClusterVerifyCommand.class,
