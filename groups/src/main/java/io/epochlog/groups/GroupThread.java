@@ -83,7 +83,10 @@ final class GroupThread {
         inbox.execute(task);
     }
 
-    /** Runs {@code task} on the state thread. */
+    /** Call on the state thread. See {@link ControllerChannel#awaitStableMetadata}. */
+ void awaitStableMetadata(Runnable task) { controller.awaitStableMetadata(task); }
+
+ /** Runs {@code task} on the state thread. */
     void postToStateThread(Runnable task) {
         outbox.execute(task);
     }
