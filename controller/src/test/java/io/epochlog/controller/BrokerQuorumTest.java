@@ -1,134 +1,171 @@
 package io.epochlog.controller;
 
-import io.epochlog.testkit.SimulatedDisk;
-import java.util.Set;
-import java.util.Map;
-import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.testkit.SimulatedNode;
-import io.epochlog.metadata.control.ControllerRequest;
-import java.util.List;
-import io.epochlog.controller.recovery.ClusterRecovery;
-import java.util.concurrent.CompletableFuture;
-import io.epochlog.metadata.control.ControllerReply;
-import org.junit.jupiter.api.Test;
-import io.epochlog.metadata.control.ControllerError;
-import io.epochlog.metadata.BrokerIncarnation;
-import java.util.UUID;
-import io.epochlog.runtime.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.SimulatedDisk;
+import io.epochlog.testkit.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
 /** R16: the brokers' copies of the metadata, and the members of their majority. */
 class BrokerQuorumTest {
- private static final String IMAGE_PATH = "metadata/image";
- private static final ControllerRequest CHANGE = new ControllerRequest.AllocateProducerIds();
+    private static final String IMAGE_PATH = "metadata/image";
+    private static final ControllerRequest CHANGE = new ControllerRequest.AllocateProducerIds();
 
- private TestCluster cluster = new TestCluster(3);
+    private TestCluster cluster = new TestCluster(3);
 
- @Test void refusesChangesWithoutMajorityUntilBrokersAreDeclaredLost() {
- cluster.killBrokers(1, 2);
- assertThat(((ControllerReply.Failure) cluster.sendRequest(CHANGE)).message()).contains("brokers [1, 2] are down", "declare-lost");
+    @Test
+    void refusesChangesWithoutMajorityUntilBrokersAreDeclaredLost() {
+        cluster.killBrokers(1, 2);
+        assertThat(((ControllerReply.Failure) cluster.sendRequest(CHANGE)).message())
+                .contains("brokers [1, 2] are down", "declare-lost");
 
- for (int brokerId : List.of(1, 2)) {
- assertThat(cluster.getError(new ControllerRequest.DeclareLost(new BrokerIncarnation(brokerId, 1)))).isEqualTo(ControllerError.NONE); }
- assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
- assertThat(listMemberIds()).containsExactly(3);
+        for (int brokerId : List.of(1, 2)) {
+            assertThat(cluster.getError(new ControllerRequest.DeclareLost(new BrokerIncarnation(brokerId, 1))))
+                    .isEqualTo(ControllerError.NONE);
+        }
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
+        assertThat(listMemberIds()).containsExactly(3);
 
- cluster.startBrokers(1, 2);
- assertThat(listMemberIds()).containsExactly(1, 2, 3);
- }
+        cluster.startBrokers(1, 2);
+        assertThat(listMemberIds()).containsExactly(1, 2, 3);
+    }
 
- @Test void controllerFailoverNeedsNoMajorityOfBrokers() {
- cluster.killBrokers(1, 2);
- for (int count = 0; count < 6; count++) { cluster.failOverController(); cluster.runForMs(500); }
- assertThat(cluster.getError(new ControllerRequest.RefreshMetadata())).isEqualTo(ControllerError.NONE);
- }
+    @Test
+    void controllerFailoverNeedsNoMajorityOfBrokers() {
+        cluster.killBrokers(1, 2);
+        for (int count = 0; count < 6; count++) {
+            cluster.failOverController();
+            cluster.runForMs(500);
+        }
+        assertThat(cluster.getError(new ControllerRequest.RefreshMetadata())).isEqualTo(ControllerError.NONE);
+    }
 
- @Test void majorityOfTheOldMembersCannotRecoverAfterBrokersWereAdded() {
- cluster.killBrokers(1);
- cluster.startBrokers(4, 5, 6, 7);
- assertThat(listMemberIds()).containsExactly(1, 2, 3, 4, 5, 6, 7);
- cluster.killBrokers(2);
- UUID topicId = cluster.createTopic("newer", 1);
- cluster.killBrokers(3, 4, 5, 6, 7);
- TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
- List.of(1, 2).forEach(id -> cluster.getBroker(id).startProcess());
- assertThat(runRecovery(9001).exceptionNow()).hasMessageContaining("[1, 2, 3, 4, 5, 6, 7], but only [1, 2]");
+    @Test
+    void majorityOfTheOldMembersCannotRecoverAfterBrokersWereAdded() {
+        cluster.killBrokers(1);
+        cluster.startBrokers(4, 5, 6, 7);
+        assertThat(listMemberIds()).containsExactly(1, 2, 3, 4, 5, 6, 7);
+        cluster.killBrokers(2);
+        UUID topicId = cluster.createTopic("newer", 1);
+        cluster.killBrokers(3, 4, 5, 6, 7);
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        List.of(1, 2).forEach(id -> cluster.getBroker(id).startProcess());
+        assertThat(runRecovery(9001).exceptionNow()).hasMessageContaining("[1, 2, 3, 4, 5, 6, 7], but only [1, 2]");
 
- List.of(6, 7).forEach(id -> cluster.getBroker(id).startProcess());
- assertThat(runRecovery(9001).join().image().findTopic(topicId)).isNotNull();
- }
+        List.of(6, 7).forEach(id -> cluster.getBroker(id).startProcess());
+        assertThat(runRecovery(9001).join().image().findTopic(topicId)).isNotNull();
+    }
 
- @Test void decommissionedBrokersLeaveTheMajorityBeforeTheyStop() {
- cluster.startBrokers(4, 5, 6);
- List.of(1, 2, 3).forEach(id -> cluster.sendRequest(new ControllerRequest.Decommission(id)));
- assertThat(listMemberIds()).containsExactly(4, 5, 6);
- }
+    @Test
+    void decommissionedBrokersLeaveTheMajorityBeforeTheyStop() {
+        cluster.startBrokers(4, 5, 6);
+        List.of(1, 2, 3).forEach(id -> cluster.sendRequest(new ControllerRequest.Decommission(id)));
+        assertThat(listMemberIds()).containsExactly(4, 5, 6);
+    }
 
- @Test void onlyAControllerMayReadTheImageOrRaiseTheGeneration() {
- TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
- assertThat(runRecovery(8).exceptionNow()).hasMessageContaining("no broker answered");
- assertThat(runRecovery(9001).join().generation()).isEqualTo(1);
- }
+    @Test
+    void onlyAControllerMayReadTheImageOrRaiseTheGeneration() {
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        assertThat(runRecovery(8).exceptionNow()).hasMessageContaining("no broker answered");
+        assertThat(runRecovery(9001).join().generation()).isEqualTo(1);
+    }
 
- @Test void concurrentRecoveriesNeverShareAGeneration() {
- TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
- List<CompletableFuture<ClusterRecovery.Result>> results = TestCluster.CONTROLLER_IDS.stream().map(this::startRecovery).toList();
- cluster.waitUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
- assertThat(results).filteredOn(result -> !result.isCompletedExceptionally()).extracting(result -> result.join().generation()).isNotEmpty().doesNotHaveDuplicates();
- }
+    @Test
+    void concurrentRecoveriesNeverShareAGeneration() {
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        List<CompletableFuture<ClusterRecovery.Result>> results =
+                TestCluster.CONTROLLER_IDS.stream().map(this::startRecovery).toList();
+        cluster.waitUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+        assertThat(results)
+                .filteredOn(result -> !result.isCompletedExceptionally())
+                .extracting(result -> result.join().generation())
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
+    }
 
- @Test void writesNothingUntilTheUpgradeIsFinalized() {
- cluster = new TestCluster(1, 3, TestCluster.WITHOUT_BALANCING.withInitialFeatureVersion(FeatureVersion.V1));
- UUID topicId = cluster.createTopic("t", 1);
- assertThat(cluster.brokers.values()).allMatch(broker -> broker.node.getDisk().listDirectory("").isEmpty());
+    @Test
+    void writesNothingUntilTheUpgradeIsFinalized() {
+        cluster = new TestCluster(1, 3, TestCluster.WITHOUT_BALANCING.withInitialFeatureVersion(FeatureVersion.V1));
+        UUID topicId = cluster.createTopic("t", 1);
+        assertThat(cluster.brokers.values())
+                .allMatch(broker -> broker.node.getDisk().listDirectory("").isEmpty());
 
- assertThat(cluster.getError(new ControllerRequest.FinalizeUpgrade())).isEqualTo(ControllerError.NONE);
- TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
- assertThat(runRecovery(9001).join().image().findTopic(topicId)).isNotNull();
- }
+        assertThat(cluster.getError(new ControllerRequest.FinalizeUpgrade())).isEqualTo(ControllerError.NONE);
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        assertThat(runRecovery(9001).join().image().findTopic(topicId)).isNotNull();
+    }
 
- @Test void appendsOnlyTheChangeAndBoundsTheFile() {
- SimulatedDisk disk = cluster.getBroker(1).node.getDisk();
- cluster.brokers.values().forEach(broker -> broker.startsEpochs = false);
- cluster.createTopic("t", 100);
- long initialBytes = disk.getFileSize(IMAGE_PATH);
- cluster.sendRequest(CHANGE);
- cluster.runForMs(500);
- assertThat(disk.getFileSize(IMAGE_PATH) - initialBytes).isBetween(1L, 100L);
+    @Test
+    void appendsOnlyTheChangeAndBoundsTheFile() {
+        SimulatedDisk disk = cluster.getBroker(1).node.getDisk();
+        cluster.brokers.values().forEach(broker -> broker.startsEpochs = false);
+        cluster.createTopic("t", 100);
+        long initialBytes = disk.getFileSize(IMAGE_PATH);
+        cluster.sendRequest(CHANGE);
+        cluster.runForMs(500);
+        assertThat(disk.getFileSize(IMAGE_PATH) - initialBytes).isBetween(1L, 100L);
 
- long syncCount = disk.getSyncCount();
- cluster.runForMs(5_000);
- assertThat(disk.getSyncCount()).isEqualTo(syncCount);
+        long syncCount = disk.getSyncCount();
+        cluster.runForMs(5_000);
+        assertThat(disk.getSyncCount()).isEqualTo(syncCount);
 
- for (int count = 0; count < 50; count++) { cluster.sendRequest(new ControllerRequest.DeleteTopic(cluster.createTopic("u", 100))); }
- assertThat(disk.getFileSize(IMAGE_PATH)).isLessThan(80_000).isLessThan(25 * initialBytes);
- }
+        for (int count = 0; count < 50; count++) {
+            cluster.sendRequest(new ControllerRequest.DeleteTopic(cluster.createTopic("u", 100)));
+        }
+        assertThat(disk.getFileSize(IMAGE_PATH)).isLessThan(80_000).isLessThan(25 * initialBytes);
+    }
 
- @Test void replacesADamagedCopyAndRetriesOnAFullDisk() {
- SimulatedDisk disk = cluster.getBroker(1).node.getDisk();
- cluster.killBrokers(1, 2);
- disk.flipBit(IMAGE_PATH, 8 * 40);
- cluster.startBrokers(1);
- assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
+    @Test
+    void replacesADamagedCopyAndRetriesOnAFullDisk() {
+        SimulatedDisk disk = cluster.getBroker(1).node.getDisk();
+        cluster.killBrokers(1, 2);
+        disk.flipBit(IMAGE_PATH, 8 * 40);
+        cluster.startBrokers(1);
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
 
- disk.setCapacityBytes(0);
- disk.failNextSync();
- assertThat(((ControllerReply.Failure) cluster.sendRequest(CHANGE)).message()).contains("has not persisted");
- disk.setCapacityBytes(1 << 20);
- assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
- assertThat(disk.getOpenFileCount()).isEqualTo(1);
- }
+        disk.setCapacityBytes(0);
+        disk.failNextSync();
+        assertThat(((ControllerReply.Failure) cluster.sendRequest(CHANGE)).message())
+                .contains("has not persisted");
+        disk.setCapacityBytes(1 << 20);
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
+        assertThat(disk.getOpenFileCount()).isEqualTo(1);
+    }
 
- private List<Integer> listMemberIds() { cluster.runForMs(1_000); return cluster.getImage().getHistory().quorum().listBrokerIds(); }
+    private List<Integer> listMemberIds() {
+        cluster.runForMs(1_000);
+        return cluster.getImage().getHistory().quorum().listBrokerIds();
+    }
 
- /** Runs on an empty disk, and knows only broker 1. */
- private CompletableFuture<ClusterRecovery.Result> startRecovery(int nodeId) {
- SimulatedNode node = cluster.simulation.getNode(nodeId);
- node.kill();
- node.getDisk().wipe();
- return ClusterRecovery.recoverMetadata(TestCluster.startRuntime(node), new ClusterRecovery.Options(Map.of(nodeId, new Endpoint("localhost", nodeId)), Map.of(1, new Endpoint("localhost", 1)), Set.of(), 300)); }
+    /** Runs on an empty disk, and knows only broker 1. */
+    private CompletableFuture<ClusterRecovery.Result> startRecovery(int nodeId) {
+        SimulatedNode node = cluster.simulation.getNode(nodeId);
+        node.kill();
+        node.getDisk().wipe();
+        return ClusterRecovery.recoverMetadata(
+                TestCluster.startRuntime(node),
+                new ClusterRecovery.Options(
+                        Map.of(nodeId, new Endpoint("localhost", nodeId)),
+                        Map.of(1, new Endpoint("localhost", 1)),
+                        Set.of(),
+                        300));
+    }
 
- private CompletableFuture<ClusterRecovery.Result> runRecovery(int nodeId) {
- CompletableFuture<ClusterRecovery.Result> result = startRecovery(nodeId);
- cluster.waitUntil(result::isDone);
- return result; }
+    private CompletableFuture<ClusterRecovery.Result> runRecovery(int nodeId) {
+        CompletableFuture<ClusterRecovery.Result> result = startRecovery(nodeId);
+        cluster.waitUntil(result::isDone);
+        return result;
+    }
 }

@@ -84,9 +84,11 @@ final class GroupThread {
     }
 
     /** Call on the state thread. See {@link ControllerChannel#awaitStableMetadata}. */
- void awaitStableMetadata(Runnable task) { controller.awaitStableMetadata(task); }
+    void awaitStableMetadata(Runnable task) {
+        controller.awaitStableMetadata(task);
+    }
 
- /** Runs {@code task} on the state thread. */
+    /** Runs {@code task} on the state thread. */
     void postToStateThread(Runnable task) {
         outbox.execute(task);
     }

@@ -51,7 +51,11 @@ final class ShardSession {
         @Override
         public void advanceLogStart(long offset) {
             // R16: the copy omits the offsets of deleted topics, and a recovery may still undo such a deletion.
- postIfOpen(() -> thread.awaitStableMetadata(() -> { if (!closed) { leader.advanceLogStart(offset); } }));
+            postIfOpen(() -> thread.awaitStableMetadata(() -> {
+                if (!closed) {
+                    leader.advanceLogStart(offset);
+                }
+            }));
         }
     }
 

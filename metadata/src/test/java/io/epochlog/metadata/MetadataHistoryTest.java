@@ -1,35 +1,44 @@
 package io.epochlog.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class MetadataHistoryTest {
- private final MetadataImage backup = activateController(MetadataImage.EMPTY, 11, 5);
+    private final MetadataImage backup = activateController(MetadataImage.EMPTY, 11, 5);
 
- @Test void higherIndexOfAnotherBranchIsNoDescendant() {
- MetadataImage current = backup.applyRecords(8, List.of());
- MetadataImage restored = activateController(backup, 22, 100);
- assertThat(restored.descendsFrom(backup)).isTrue();
- assertThat(restored.descendsFrom(current)).isFalse();
- assertThat(backup.descendsFrom(current)).isFalse();
- assertThat(restored.descendsFrom(activateController(backup, 33, 6))).isFalse();
- assertThat(MetadataImage.EMPTY.applyRecords(100, restored.toRecords()).getHistory()).isEqualTo(restored.getHistory());
- }
+    @Test
+    void higherIndexOfAnotherBranchIsNoDescendant() {
+        MetadataImage current = backup.applyRecords(8, List.of());
+        MetadataImage restored = activateController(backup, 22, 100);
+        assertThat(restored.descendsFrom(backup)).isTrue();
+        assertThat(restored.descendsFrom(current)).isFalse();
+        assertThat(backup.descendsFrom(current)).isFalse();
+        assertThat(restored.descendsFrom(activateController(backup, 33, 6))).isFalse();
+        assertThat(MetadataImage.EMPTY.applyRecords(100, restored.toRecords()).getHistory())
+                .isEqualTo(restored.getHistory());
+    }
 
- @Test void generationDescendsFromEveryEarlierOne() {
- MetadataImage recovered = MetadataImage.EMPTY.applyRecords(Generations.getFirstIndex(1), List.of());
- assertThat(recovered.descendsFrom(backup)).isTrue();
- assertThat(backup.descendsFrom(recovered)).isFalse();
- }
+    @Test
+    void generationDescendsFromEveryEarlierOne() {
+        MetadataImage recovered = MetadataImage.EMPTY.applyRecords(Generations.getFirstIndex(1), List.of());
+        assertThat(recovered.descendsFrom(backup)).isTrue();
+        assertThat(backup.descendsFrom(recovered)).isFalse();
+    }
 
- @Test void boundsItsActivationsAndAcceptsOlderImages() {
- MetadataImage image = backup;
- for (int count = 0; count < MetadataHistory.MAX_ACTIVATION_COUNT + 5; count++) { image = activateController(image, 100 + count, image.getIndex() + 1); }
- assertThat(image.getHistory().activations()).hasSize(MetadataHistory.MAX_ACTIVATION_COUNT);
- assertThat(image.descendsFrom(backup)).isTrue();
- assertThat(image.descendsFrom(99, image.getIndex() - 1)).isFalse();
- }
+    @Test
+    void boundsItsActivationsAndAcceptsOlderImages() {
+        MetadataImage image = backup;
+        for (int count = 0; count < MetadataHistory.MAX_ACTIVATION_COUNT + 5; count++) {
+            image = activateController(image, 100 + count, image.getIndex() + 1);
+        }
+        assertThat(image.getHistory().activations()).hasSize(MetadataHistory.MAX_ACTIVATION_COUNT);
+        assertThat(image.descendsFrom(backup)).isTrue();
+        assertThat(image.descendsFrom(99, image.getIndex() - 1)).isFalse();
+    }
 
- private static MetadataImage activateController(MetadataImage image, long activationId, long index) {
- return image.applyRecords(index, List.of(new MetadataRecord.BeginActivation(activationId, image.getIndex()))); }
+    private static MetadataImage activateController(MetadataImage image, long activationId, long index) {
+        return image.applyRecords(index, List.of(new MetadataRecord.BeginActivation(activationId, image.getIndex())));
+    }
 }

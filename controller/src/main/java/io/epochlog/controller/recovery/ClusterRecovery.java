@@ -214,8 +214,11 @@ public final class ClusterRecovery {
     }
 
     private void checkMajority(String action) {
- Set<Integer> brokerIds = selectNewest().getValue().brokerEndpoints().keySet();
- if (!brokerIds.containsAll(options.lostBrokerIds())) { throw new OperatorException("--lost-brokers=" + options.lostBrokerIds() + " are not all among brokers " + brokerIds); }
+        Set<Integer> brokerIds = selectNewest().getValue().brokerEndpoints().keySet();
+        if (!brokerIds.containsAll(options.lostBrokerIds())) {
+            throw new OperatorException(
+                    "--lost-brokers=" + options.lostBrokerIds() + " are not all among brokers " + brokerIds);
+        }
         BrokerQuorum quorum = selectNewest().getValue().quorum().removeMembers(options.lostBrokerIds()::contains);
         if (!quorum.hasMajority(storedImages::containsKey)) {
             throw new OperatorException(

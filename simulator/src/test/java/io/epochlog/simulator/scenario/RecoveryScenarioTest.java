@@ -1,341 +1,392 @@
 package io.epochlog.simulator.scenario;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.Map;
-import java.util.Arrays;
-import io.epochlog.metadata.control.ControllerRequest;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.testkit.SimulatedDisk;
-import java.util.List;
-import io.epochlog.controller.recovery.ClusterRecovery;
-import io.epochlog.metadata.control.ControllerReply;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.epochlog.simulator.SimulatedCluster;
-import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.Scenario.D;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static io.epochlog.simulator.scenario.Scenario.TOPIC_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.testkit.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenarios of R16 on a whole cluster. */
 final class RecoveryScenarioTest {
- private static final UUID NEWER_TOPIC_ID = new UUID(2, 2);
- private static final ControllerRequest CREATE_NEWER_TOPIC = new ControllerRequest.CreateTopic(NEWER_TOPIC_ID, "newer", 1, 3, List.of(), Map.of(), false);
+    private static final UUID NEWER_TOPIC_ID = new UUID(2, 2);
+    private static final ControllerRequest CREATE_NEWER_TOPIC =
+            new ControllerRequest.CreateTopic(NEWER_TOPIC_ID, "newer", 1, 3, List.of(), Map.of(), false);
 
- private ClusterScenario scenario = new ClusterScenario();
+    private ClusterScenario scenario = new ClusterScenario();
 
- @Test void restoreFromBeforeReassignmentTopicAndProducerIdsLosesNothing() {
- scenario = new ClusterScenario(6, List.of(List.of(A, B, C)));
- scenario.commitRecords(A, 10);
- Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
- executeRequest(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(3, 4, 5)));
- executeRequest(A, CREATE_NEWER_TOPIC);
- long producerId = allocateProducerId();
- scenario.waitUntil(() -> scenario.cluster.isHealthy() && scenario.describeLog(A).equals("no log"));
+    @Test
+    void restoreFromBeforeReassignmentTopicAndProducerIdsLosesNothing() {
+        scenario = new ClusterScenario(6, List.of(List.of(A, B, C)));
+        scenario.commitRecords(A, 10);
+        Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
+        executeRequest(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(3, 4, 5)));
+        executeRequest(A, CREATE_NEWER_TOPIC);
+        long producerId = allocateProducerId();
+        scenario.waitUntil(
+                () -> scenario.cluster.isHealthy() && scenario.describeLog(A).equals("no log"));
 
- killNodes(scenario.cluster.getBrokerIds());
- scenario.cluster.restoreControllers(backup);
- startNodes(scenario.cluster.listNodeIds());
- assertInactive("does not descend", "epochlog cluster recover");
- scenario.awaitLog("1:[0,10)", 3, 4, 5);
+        killNodes(scenario.cluster.getBrokerIds());
+        scenario.cluster.restoreControllers(backup);
+        startNodes(scenario.cluster.listNodeIds());
+        assertInactive("does not descend", "epochlog cluster recover");
+        scenario.awaitLog("1:[0,10)", 3, 4, 5);
 
- recoverCluster();
- scenario.waitUntil(scenario.cluster::isHealthy);
- scenario.awaitLog("1:[0,10)", 3, 4, 5);
- assertThat(scenario.getState().replicas()).containsExactly(3, 4, 5);
- assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
- assertThat(allocateProducerId()).isGreaterThan(producerId);
- scenario.commitRecords(scenario.getLeaderId(), 1);
- }
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.awaitLog("1:[0,10)", 3, 4, 5);
+        assertThat(scenario.getState().replicas()).containsExactly(3, 4, 5);
+        assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
+        assertThat(allocateProducerId()).isGreaterThan(producerId);
+        scenario.commitRecords(scenario.getLeaderId(), 1);
+    }
 
- @Test void higherIndexOfAnotherBranchIsRefusedAndTheHaltOutlastsItsCause() {
- scenario.runForMs(500);
- Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
- stallMetadataWrites(A, B);
- scenario.partitionNode(A, SimulatedCluster.CONTROLLER_IDS);
- scenario.partitionNode(B, SimulatedCluster.CONTROLLER_IDS);
- executeRequest(C, new ControllerRequest.SetDraining(C, true));
- scenario.cluster.restoreControllers(backup);
- scenario.getNode(C).pause();
- scenario.simulation.getNetwork().unblockAllLinks();
- killNodes(List.of(A, B));
- startNodes(scenario.cluster.listNodeIds());
- scenario.startBrokers(A, B);
- executeRequest(A, CREATE_NEWER_TOPIC);
- ControllerChannel channel = scenario.getBroker(C).node().getController();
- long refusingIndex = channel.getImage().getIndex();
- assertThat(scenario.getImage().getIndex()).isGreaterThan(refusingIndex);
+    @Test
+    void higherIndexOfAnotherBranchIsRefusedAndTheHaltOutlastsItsCause() {
+        scenario.runForMs(500);
+        Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
+        stallMetadataWrites(A, B);
+        scenario.partitionNode(A, SimulatedCluster.CONTROLLER_IDS);
+        scenario.partitionNode(B, SimulatedCluster.CONTROLLER_IDS);
+        executeRequest(C, new ControllerRequest.SetDraining(C, true));
+        scenario.cluster.restoreControllers(backup);
+        scenario.getNode(C).pause();
+        scenario.simulation.getNetwork().unblockAllLinks();
+        killNodes(List.of(A, B));
+        startNodes(scenario.cluster.listNodeIds());
+        scenario.startBrokers(A, B);
+        executeRequest(A, CREATE_NEWER_TOPIC);
+        ControllerChannel channel = scenario.getBroker(C).node().getController();
+        long refusingIndex = channel.getImage().getIndex();
+        assertThat(scenario.getImage().getIndex()).isGreaterThan(refusingIndex);
 
- scenario.getNode(C).resume();
- assertInactive("does not descend from that of brokerId=2");
- assertThat(channel.getImage().getIndex()).isEqualTo(refusingIndex);
- killNodes(scenario.cluster.listNodeIds());
- startNodes(List.of(A, B, 100, 101, 102));
- assertInactive("does not descend from that of brokerId=2");
+        scenario.getNode(C).resume();
+        assertInactive("does not descend from that of brokerId=2");
+        assertThat(channel.getImage().getIndex()).isEqualTo(refusingIndex);
+        killNodes(scenario.cluster.listNodeIds());
+        startNodes(List.of(A, B, 100, 101, 102));
+        assertInactive("does not descend from that of brokerId=2");
 
- scenario.cluster.startNode(C);
- recoverCluster();
- scenario.waitUntil(scenario.cluster::isHealthy);
- assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
- }
+        scenario.cluster.startNode(C);
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
+    }
 
- @Test void staleBrokerAndEmptyDiskAreNoMajority() { scenario.runForMs(500);
- scenario.getNode(C).kill();
- scenario.runForMs(500);
- Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
- executeRequest(A, CREATE_NEWER_TOPIC);
- killNodes(List.of(A, B));
- scenario.getNode(B).getDisk().wipe();
- scenario.cluster.restoreControllers(backup);
- startNodes(List.of(B, C, 100, 101, 102));
+    @Test
+    void staleBrokerAndEmptyDiskAreNoMajority() {
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        scenario.runForMs(500);
+        Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
+        executeRequest(A, CREATE_NEWER_TOPIC);
+        killNodes(List.of(A, B));
+        scenario.getNode(B).getDisk().wipe();
+        scenario.cluster.restoreControllers(backup);
+        startNodes(List.of(B, C, 100, 101, 102));
 
- assertInactive("a majority of brokers [0, 1, 2] confirms their metadata; so far [2] did");
- assertThat(runRecovery(100, Set.of()).exceptionNow()).hasMessageContaining("majority of brokers [0, 1, 2], but only [2]");
- assertThat(runRecovery(100, Set.of(B, C)).exceptionNow()).hasMessageContaining("brokerId=2 is named in --lost-brokers");
+        assertInactive("a majority of brokers [0, 1, 2] confirms their metadata; so far [2] did");
+        assertThat(runRecovery(100, Set.of()).exceptionNow())
+                .hasMessageContaining("majority of brokers [0, 1, 2], but only [2]");
+        assertThat(runRecovery(100, Set.of(B, C)).exceptionNow())
+                .hasMessageContaining("brokerId=2 is named in --lost-brokers");
 
- scenario.cluster.startNode(A);
- recoverCluster();
- scenario.waitUntil(scenario.cluster::isHealthy);
- assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
- }
+        scenario.cluster.startNode(A);
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
+    }
 
- @Test void emptyControllersLeaveRunningBrokersServing() {
- scenario.cluster.restoreControllers(Map.of());
- startNodes(SimulatedCluster.CONTROLLER_IDS);
- assertInactive("the controllers have no metadata", "epochlog cluster recover");
- scenario.commitRecords(A, 5);
+    @Test
+    void emptyControllersLeaveRunningBrokersServing() {
+        scenario.cluster.restoreControllers(Map.of());
+        startNodes(SimulatedCluster.CONTROLLER_IDS);
+        assertInactive("the controllers have no metadata", "epochlog cluster recover");
+        scenario.commitRecords(A, 5);
 
- recoverCluster();
- scenario.waitUntil(scenario.cluster::isHealthy);
- scenario.awaitLog("1:[0,5)", A, B, C);
- }
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.awaitLog("1:[0,5)", A, B, C);
+    }
 
- @ParameterizedTest(name = "controllersAreLost={0}") @ValueSource(booleans = {false, true})
- void changesTakeEffectOnlyOnceAMajorityHasPersistedThem(boolean controllersAreLost) {
- scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
- scenario.commitRecords(A, 10);
- stallMetadataWrites(A, B, C);
- List<ControllerReply> replies = new ArrayList<>();
- List<ControllerRequest> requests = List.of(CREATE_NEWER_TOPIC, new ControllerRequest.AllocateProducerIds(),
- new ControllerRequest.DeleteRecords(PARTITION_ID, scenario.getState().epoch(), 4),
- new ControllerRequest.AlterTopicSettings(TOPIC_ID, Map.of("retention.bytes", "0"), List.of(), false),
- new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, D)));
- requests.forEach(request -> scenario.cluster.sendRequest(A, request, replies::add));
- scenario.runForMs(2_500);
+    @ParameterizedTest(name = "controllersAreLost={0}")
+    @ValueSource(booleans = {false, true})
+    void changesTakeEffectOnlyOnceAMajorityHasPersistedThem(boolean controllersAreLost) {
+        scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
+        scenario.commitRecords(A, 10);
+        stallMetadataWrites(A, B, C);
+        List<ControllerReply> replies = new ArrayList<>();
+        List<ControllerRequest> requests = List.of(
+                CREATE_NEWER_TOPIC,
+                new ControllerRequest.AllocateProducerIds(),
+                new ControllerRequest.DeleteRecords(
+                        PARTITION_ID, scenario.getState().epoch(), 4),
+                new ControllerRequest.AlterTopicSettings(TOPIC_ID, Map.of("retention.bytes", "0"), List.of(), false),
+                new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, D)));
+        requests.forEach(request -> scenario.cluster.sendRequest(A, request, replies::add));
+        scenario.runForMs(2_500);
 
- assertThat(replies).isEmpty();
- assertThat(scenario.getImage().findPartition(new PartitionId(NEWER_TOPIC_ID, 0)).lastStart()).isNull();
- assertThat(scenario.getState().replicas()).containsExactly(A, B, C);
- assertThat(scenario.getLog(A).getLogStartOffset()).isZero();
+        assertThat(replies).isEmpty();
+        assertThat(scenario.getImage()
+                        .findPartition(new PartitionId(NEWER_TOPIC_ID, 0))
+                        .lastStart())
+                .isNull();
+        assertThat(scenario.getState().replicas()).containsExactly(A, B, C);
+        assertThat(scenario.getLog(A).getLogStartOffset()).isZero();
 
- if (controllersAreLost) {
- killNodes(scenario.cluster.listNodeIds());
- startNodes(List.of(A, B, C));
- loseAndRecoverControllers();
- scenario.startBrokers(D);
- } else {
- scenario.waitUntil(() -> replies.size() == requests.size());
- assertThat(replies).noneMatch(ControllerReply.Failure.class::isInstance);
- }
- scenario.waitUntil(scenario.cluster::isHealthy);
- scenario.runForMs(10_000);
- assertThat(scenario.getState().replicas()).containsExactly(A, B, controllersAreLost ? C : D);
- assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(controllersAreLost ? 0 : 10);
- }
+        if (controllersAreLost) {
+            killNodes(scenario.cluster.listNodeIds());
+            startNodes(List.of(A, B, C));
+            loseAndRecoverControllers();
+            scenario.startBrokers(D);
+        } else {
+            scenario.waitUntil(() -> replies.size() == requests.size());
+            assertThat(replies).noneMatch(ControllerReply.Failure.class::isInstance);
+        }
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getState().replicas()).containsExactly(A, B, controllersAreLost ? C : D);
+        assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(controllersAreLost ? 0 : 10);
+    }
 
- @Test void topicWhoseDeletionIsUndoneKeepsItsRecords() {
- scenario.commitRecords(A, 10);
- stallMetadataWrites(A, B);
- scenario.cluster.sendRequest(A, new ControllerRequest.DeleteTopic(TOPIC_ID), _ -> {});
- scenario.runForMs(2_000);
- assertThat(scenario.getImage().isTopicDeleted(TOPIC_ID)).isTrue();
- killNodes(scenario.cluster.listNodeIds());
- startNodes(List.of(A, B));
+    @Test
+    void topicWhoseDeletionIsUndoneKeepsItsRecords() {
+        scenario.commitRecords(A, 10);
+        stallMetadataWrites(A, B);
+        scenario.cluster.sendRequest(A, new ControllerRequest.DeleteTopic(TOPIC_ID), _ -> {});
+        scenario.runForMs(2_000);
+        assertThat(scenario.getImage().isTopicDeleted(TOPIC_ID)).isTrue();
+        killNodes(scenario.cluster.listNodeIds());
+        startNodes(List.of(A, B));
 
- loseAndRecoverControllers();
- scenario.startBrokers(C);
- scenario.waitUntil(scenario.cluster::isHealthy);
- scenario.awaitLog("1:[0,10)", A, B, C);
- }
+        loseAndRecoverControllers();
+        scenario.startBrokers(C);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
 
- @Test void failoverDoesNotWaitForTheBrokersCopies() {
- stallMetadataWrites(A, B, C);
- scenario.cluster.sendRequest(B, CREATE_NEWER_TOPIC, _ -> {});
- scenario.runForMs(100);
- scenario.getNode(A).kill();
- scenario.awaitLeader(2, B);
- scenario.commitRecords(B, 1);
- assertThat(scenario.getImage().getHistory().isStable()).isFalse();
- }
+    @Test
+    void failoverDoesNotWaitForTheBrokersCopies() {
+        stallMetadataWrites(A, B, C);
+        scenario.cluster.sendRequest(B, CREATE_NEWER_TOPIC, _ -> {});
+        scenario.runForMs(100);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 1);
+        assertThat(scenario.getImage().getHistory().isStable()).isFalse();
+    }
 
- @Test void recoveredIsrIsNotTrustedAndAllReplicasButOneSuffice() {
- scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
- stallMetadataWrites(3, 4);
- scenario.getNode(C).kill();
- scenario.commitRecords(A, 10);
- killNodes(scenario.cluster.listNodeIds());
- startNodes(List.of(C, 3, 4));
+    @Test
+    void recoveredIsrIsNotTrustedAndAllReplicasButOneSuffice() {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+        stallMetadataWrites(3, 4);
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 10);
+        killNodes(scenario.cluster.listNodeIds());
+        startNodes(List.of(C, 3, 4));
 
- loseAndRecoverControllers();
- scenario.runForMs(10_000);
- assertThat(scenario.listIsr()).containsExactly(A, B, C);
- assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        loseAndRecoverControllers();
+        scenario.runForMs(10_000);
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
 
- scenario.startBrokers(B);
- scenario.awaitLog("1:[0,10)", B, C);
- }
+        scenario.startBrokers(B);
+        scenario.awaitLog("1:[0,10)", B, C);
+    }
 
- @ParameterizedTest(name = "diskIsRolledBack={0}") @ValueSource(booleans = {false, true})
- void lostLogDoesNotCountUntilItHasRejoinedTheIsr(boolean diskIsRolledBack) {
- scenario.runForMs(500);
- SimulatedDisk.Snapshot oldDisk = scenario.getNode(B).getDisk().captureSnapshot();
- scenario.getNode(C).kill();
- scenario.commitRecords(A, 10);
- scenario.runForMs(1_500);
- killNodes(List.of(A, B));
- if (diskIsRolledBack) { scenario.getNode(B).getDisk().restoreSnapshot(oldDisk); } else { scenario.getNode(B).getDisk().wipe(); }
- scenario.startBrokers(B, C);
- scenario.runForMs(500);
- killNodes(scenario.cluster.listNodeIds());
- startNodes(List.of(B, C));
+    @ParameterizedTest(name = "diskIsRolledBack={0}")
+    @ValueSource(booleans = {false, true})
+    void lostLogDoesNotCountUntilItHasRejoinedTheIsr(boolean diskIsRolledBack) {
+        scenario.runForMs(500);
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(B).getDisk().captureSnapshot();
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(1_500);
+        killNodes(List.of(A, B));
+        if (diskIsRolledBack) {
+            scenario.getNode(B).getDisk().restoreSnapshot(oldDisk);
+        } else {
+            scenario.getNode(B).getDisk().wipe();
+        }
+        scenario.startBrokers(B, C);
+        scenario.runForMs(500);
+        killNodes(scenario.cluster.listNodeIds());
+        startNodes(List.of(B, C));
 
- loseAndRecoverControllers();
- scenario.runForMs(10_000);
- assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        loseAndRecoverControllers();
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
 
- scenario.startBrokers(A);
- scenario.waitUntil(scenario.cluster::isHealthy);
- scenario.runForMs(500);
- scenario.getNode(A).kill();
- loseAndRecoverControllers();
- scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
- scenario.awaitLog("1:[0,10)", B, C);
- }
+        scenario.startBrokers(A);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.runForMs(500);
+        scenario.getNode(A).kill();
+        loseAndRecoverControllers();
+        scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
+        scenario.awaitLog("1:[0,10)", B, C);
+    }
 
- @Test void lastBrokerIsForcedToLeadWithTheControllersNewerMetadata() {
- scenario.commitRecords(A, 3);
- scenario.runForMs(500);
- scenario.getNode(C).kill();
- executeRequest(A, CREATE_NEWER_TOPIC);
- scenario.runForMs(500);
- killNodes(scenario.cluster.listNodeIds());
- startNodes(List.of(C, 100, 101, 102));
- assertInactive("--lost-brokers");
+    @Test
+    void lastBrokerIsForcedToLeadWithTheControllersNewerMetadata() {
+        scenario.commitRecords(A, 3);
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        executeRequest(A, CREATE_NEWER_TOPIC);
+        scenario.runForMs(500);
+        killNodes(scenario.cluster.listNodeIds());
+        startNodes(List.of(C, 100, 101, 102));
+        assertInactive("--lost-brokers");
 
- recoverCluster(A, B);
- scenario.runForMs(1_000);
- assertThat(scenario.getLeaderId()).isEqualTo(-1);
- assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
- executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
- scenario.awaitLeader(2, C);
- scenario.getNode(A).getDisk().wipe();
- scenario.startBrokers(A);
- scenario.waitUntil(() -> scenario.isEpochCommitted(C, PARTITION_ID));
- assertThat(scenario.connectClient(C).fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2]");
- }
+        recoverCluster(A, B);
+        scenario.runForMs(1_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
+        executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
+        scenario.awaitLeader(2, C);
+        scenario.getNode(A).getDisk().wipe();
+        scenario.startBrokers(A);
+        scenario.waitUntil(() -> scenario.isEpochCommitted(C, PARTITION_ID));
+        assertThat(scenario.connectClient(C).fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2]");
+    }
 
- @Test void forcedLeaderKeepsEpochsThatTheRecoveredImageLacks() {
- stallMetadataWrites(C);
- scenario.getNode(A).kill();
- scenario.awaitLeader(2, B);
- scenario.commitRecords(B, 3);
- killNodes(scenario.cluster.listNodeIds());
- scenario.cluster.restoreControllers(Map.of());
- scenario.cluster.startNode(C);
+    @Test
+    void forcedLeaderKeepsEpochsThatTheRecoveredImageLacks() {
+        stallMetadataWrites(C);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 3);
+        killNodes(scenario.cluster.listNodeIds());
+        scenario.cluster.restoreControllers(Map.of());
+        scenario.cluster.startNode(C);
 
- recoverCluster(A, B);
- scenario.runForMs(1_000);
- executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
- scenario.awaitLeader(3, C);
- assertThat(scenario.describeLog(C)).contains("2:[0,3)");
- }
+        recoverCluster(A, B);
+        scenario.runForMs(1_000);
+        executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
+        scenario.awaitLeader(3, C);
+        assertThat(scenario.describeLog(C)).contains("2:[0,3)");
+    }
 
- /** A consumer has read epoch 2, which begins at offset 5. C ends at 3, and is forced to lead before the recovery. */
- @ParameterizedTest(name = "holderReturns={0}") @ValueSource(booleans = {false, true})
- void lineageIsRebuiltFromLogsOrElseDivergesAtTheLogStart(boolean holderReturns) {
- scenario.commitRecords(A, 3);
- scenario.awaitLog("1:[0,3)", A, B, C);
- scenario.getNode(C).kill();
- scenario.commitRecords(A, 2);
- executeRequest(A, new ControllerRequest.SetDraining(A, true));
- scenario.awaitLeader(2, B);
- int consumerEpoch = scenario.getState().epoch();
- scenario.commitRecords(B, 2);
- killNodes(List.of(A, B));
- scenario.startBrokers(C);
- scenario.waitUntil(() -> scenario.getLeaderId() == -1);
- executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
- scenario.awaitLeader(3, C);
+    /** A consumer has read epoch 2, which begins at offset 5. C ends at 3, and is forced to lead before the recovery. */
+    @ParameterizedTest(name = "holderReturns={0}")
+    @ValueSource(booleans = {false, true})
+    void lineageIsRebuiltFromLogsOrElseDivergesAtTheLogStart(boolean holderReturns) {
+        scenario.commitRecords(A, 3);
+        scenario.awaitLog("1:[0,3)", A, B, C);
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 2);
+        executeRequest(A, new ControllerRequest.SetDraining(A, true));
+        scenario.awaitLeader(2, B);
+        int consumerEpoch = scenario.getState().epoch();
+        scenario.commitRecords(B, 2);
+        killNodes(List.of(A, B));
+        scenario.startBrokers(C);
+        scenario.waitUntil(() -> scenario.getLeaderId() == -1);
+        executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
+        scenario.awaitLeader(3, C);
 
- loseAndRecoverControllers();
- scenario.getNode(A).getDisk().wipe();
- if (!holderReturns) { scenario.getNode(B).getDisk().wipe(); }
- scenario.startBrokers(A);
- scenario.runForMs(1_000);
- executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
- scenario.startBrokers(B);
- scenario.waitUntil(scenario.cluster::isHealthy);
- assertThat(scenario.connectClient(C).findEpochEnd(consumerEpoch)).endsWith(holderReturns ? ":3" : ":0");
- }
+        loseAndRecoverControllers();
+        scenario.getNode(A).getDisk().wipe();
+        if (!holderReturns) {
+            scenario.getNode(B).getDisk().wipe();
+        }
+        scenario.startBrokers(A);
+        scenario.runForMs(1_000);
+        executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
+        scenario.startBrokers(B);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.connectClient(C).findEpochEnd(consumerEpoch)).endsWith(holderReturns ? ":3" : ":0");
+    }
 
- @Test void interruptedRecoveryIsRepeatedOnAnyController() {
- scenario.commitRecords(A, 10);
- scenario.cluster.restoreControllers(Map.of());
- int operationCount = 0;
- for (boolean completed = false; !completed; operationCount++) {
- int controllerId = SimulatedCluster.CONTROLLER_IDS.get(operationCount % 3);
- CompletableFuture<ClusterRecovery.Result> attempt = scenario.cluster.startRecovery(controllerId, Set.of(), 300);
- scenario.getNode(controllerId).getDisk().crashAfterOperations(operationCount);
- scenario.waitUntil(() -> attempt.isDone() || !scenario.getNode(controllerId).isRunning());
- completed = attempt.isDone();
- scenario.getNode(controllerId).getDisk().clearFaults();
- scenario.cluster.endRecovery();
- scenario.runForMs(operationCount % 2 * 1_500L);
- }
- assertThat(operationCount).isGreaterThan(10);
+    @Test
+    void interruptedRecoveryIsRepeatedOnAnyController() {
+        scenario.commitRecords(A, 10);
+        scenario.cluster.restoreControllers(Map.of());
+        int operationCount = 0;
+        for (boolean completed = false; !completed; operationCount++) {
+            int controllerId = SimulatedCluster.CONTROLLER_IDS.get(operationCount % 3);
+            CompletableFuture<ClusterRecovery.Result> attempt =
+                    scenario.cluster.startRecovery(controllerId, Set.of(), 300);
+            scenario.getNode(controllerId).getDisk().crashAfterOperations(operationCount);
+            scenario.waitUntil(
+                    () -> attempt.isDone() || !scenario.getNode(controllerId).isRunning());
+            completed = attempt.isDone();
+            scenario.getNode(controllerId).getDisk().clearFaults();
+            scenario.cluster.endRecovery();
+            scenario.runForMs(operationCount % 2 * 1_500L);
+        }
+        assertThat(operationCount).isGreaterThan(10);
 
- recoverCluster();
- scenario.waitUntil(scenario.cluster::isHealthy);
- scenario.awaitLog("1:[0,10)", A, B, C);
- }
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
 
- private void executeRequest(int brokerId, ControllerRequest request) { assertThat(scenario.callController(brokerId, request)).isNotInstanceOf(ControllerReply.Failure.class); }
+    private void executeRequest(int brokerId, ControllerRequest request) {
+        assertThat(scenario.callController(brokerId, request)).isNotInstanceOf(ControllerReply.Failure.class);
+    }
 
- private long allocateProducerId() { return ((ControllerReply.ProducerIdBlock) scenario.callController(A, new ControllerRequest.AllocateProducerIds())).firstProducerId(); }
+    private long allocateProducerId() {
+        return ((ControllerReply.ProducerIdBlock)
+                        scenario.callController(A, new ControllerRequest.AllocateProducerIds()))
+                .firstProducerId();
+    }
 
- private void stallMetadataWrites(int... brokerIds) {
- scenario.runForMs(500);
- Arrays.stream(brokerIds).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 3_000)); }
+    private void stallMetadataWrites(int... brokerIds) {
+        scenario.runForMs(500);
+        Arrays.stream(brokerIds).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 3_000));
+    }
 
- private void killNodes(List<Integer> nodeIds) { nodeIds.forEach(nodeId -> scenario.getNode(nodeId).kill()); }
+    private void killNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> scenario.getNode(nodeId).kill());
+    }
 
- private void startNodes(List<Integer> nodeIds) { nodeIds.forEach(scenario.cluster::startNode); }
+    private void startNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(scenario.cluster::startNode);
+    }
 
- private void assertInactive(String... expectedParts) {
- scenario.runForMs(5_000);
- assertThat(scenario.cluster.findActiveControllerId()).isEqualTo(-1);
- assertThat(scenario.cluster.findInactiveReason()).contains(expectedParts); }
+    private void assertInactive(String... expectedParts) {
+        scenario.runForMs(5_000);
+        assertThat(scenario.cluster.findActiveControllerId()).isEqualTo(-1);
+        assertThat(scenario.cluster.findInactiveReason()).contains(expectedParts);
+    }
 
- private CompletableFuture<ClusterRecovery.Result> runRecovery(int controllerId, Set<Integer> lostBrokerIds) {
- killNodes(SimulatedCluster.CONTROLLER_IDS);
- scenario.runForMs(100);
- CompletableFuture<ClusterRecovery.Result> result = scenario.cluster.startRecovery(controllerId, lostBrokerIds, 300);
- scenario.waitUntil(result::isDone);
- return result; }
+    private CompletableFuture<ClusterRecovery.Result> runRecovery(int controllerId, Set<Integer> lostBrokerIds) {
+        killNodes(SimulatedCluster.CONTROLLER_IDS);
+        scenario.runForMs(100);
+        CompletableFuture<ClusterRecovery.Result> result =
+                scenario.cluster.startRecovery(controllerId, lostBrokerIds, 300);
+        scenario.waitUntil(result::isDone);
+        return result;
+    }
 
- private void recoverCluster(Integer... lostBrokerIds) {
- int generation = runRecovery(101, Set.of(lostBrokerIds)).join().generation();
- scenario.cluster.endRecovery();
- scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
- assertThat(scenario.getImage().getGeneration()).isEqualTo(generation); }
+    private void recoverCluster(Integer... lostBrokerIds) {
+        int generation = runRecovery(101, Set.of(lostBrokerIds)).join().generation();
+        scenario.cluster.endRecovery();
+        scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
+        assertThat(scenario.getImage().getGeneration()).isEqualTo(generation);
+    }
 
- private void loseAndRecoverControllers() { scenario.cluster.restoreControllers(Map.of()); recoverCluster(); }
+    private void loseAndRecoverControllers() {
+        scenario.cluster.restoreControllers(Map.of());
+        recoverCluster();
+    }
 }
