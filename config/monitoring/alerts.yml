@@ -65,6 +65,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A broker registered with an empty, damaged or old disk.'
+      - alert: EpochlogDamageFound
+        expr: increase(epochlog_storage_damage_detections_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} found damaged data, which it repairs from other replicas. Check its disk.'
+      - alert: EpochlogDamageUnrepaired
+        expr: epochlog_storage_damaged_ranges > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} cannot repair {{ $value }} damaged ranges. Its log names them.'
+      - alert: EpochlogScrubOverdue
+        # Twice the default storage.scrub.interval.ms, because a short pass can precede one that takes the whole interval.
+        expr: epochlog_storage_scrub_last_pass_age_seconds / 86400 > 28
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has not completed a scrub pass for {{ $value | printf "%.0f" }} days.'
       - alert: EpochlogFrequentBrokerFailures
         expr: sum by (job) (increase(epochlog_controller_broker_failures_total[15m])) > 5
         labels: {severity: warning}

@@ -8,11 +8,13 @@ import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.AssignedRepairPeers;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
+import io.epochlog.storage.RepairPeers;
 import io.epochlog.storage.WalLogStore;
 import java.io.IOException;
 
@@ -44,7 +46,10 @@ public final class BrokerNode {
 
     /** Recovers the store, which blocks, and begins to register. Call on the state thread. */
     public static BrokerNode start(NodeRuntime runtime, BrokerSettings settings) throws IOException {
-        BrokerNode node = new BrokerNode(runtime, settings, WalLogStore.open(runtime, settings.storage()));
+        WalLogStore store = WalLogStore.open(runtime, settings.storage());
+        BrokerNode node = new BrokerNode(runtime, settings, store);
+        RepairPeers peers = new AssignedRepairPeers(runtime, node.controller, node.replicas, store.getRepairSource());
+        store.startRepairs(peers, settings.scrub(), runtime.metrics());
         IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas);
         node.store.setListener(cycle);
         cycle.register();

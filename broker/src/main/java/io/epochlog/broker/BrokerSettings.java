@@ -6,6 +6,7 @@ import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
 import java.util.Map;
 
@@ -18,6 +19,7 @@ public record BrokerSettings(
         Map<Integer, Endpoint> controllers,
         BrokerProfile profile,
         StorageSettings storage,
+        ScrubSettings scrub,
         ControllerClientSettings controllerClient,
         ReplicationSettings replication,
         GroupSettings groups,

@@ -30,6 +30,7 @@ import io.epochlog.server.os.NativeCodecs;
 import io.epochlog.server.peer.TcpPeerNetwork;
 import io.epochlog.server.security.NodeSecurity;
 import io.epochlog.storage.AdoptionSettings;
+import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -136,6 +137,7 @@ final class NodeAssembly {
                 config.getBrokerProfile(),
                 config.applySettings(StorageSettings.DEFAULTS)
                         .withAdoption(config.applySettings(AdoptionSettings.DEFAULTS)),
+                config.applySettings(ScrubSettings.DEFAULTS),
                 config.applySettings(ControllerClientSettings.DEFAULTS),
                 config.applySettings(ReplicationSettings.DEFAULTS),
                 config.applySettings(GroupSettings.DEFAULTS),

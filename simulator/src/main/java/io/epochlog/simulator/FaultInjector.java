@@ -33,6 +33,7 @@ final class FaultInjector {
     private final OperatorActions operator;
     private final DeletionFaults deletionFaults;
     private final RestoreOperator restoreOperator;
+    private final ReplicaDamage replicaDamage;
     private final List<FaultKind> kinds;
     private final int meanGapMs;
     private final Map<Integer, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
@@ -55,6 +56,7 @@ final class FaultInjector {
         this.cluster = cluster;
         this.topic = topic;
         this.kinds = kinds;
+        replicaDamage = new ReplicaDamage(cluster, kinds);
         simulation = cluster.getSimulation();
         network = simulation.getNetwork();
         random = simulation.getRandom();
@@ -166,6 +168,8 @@ final class FaultInjector {
                 latentDamage = true;
                 cluster.flipBit(nodeId);
             }
+            case DAMAGE_ON_ALL_BROKERS -> replicaDamage.damageAllBrokers();
+            case TRANSIENT_READ_ERROR -> replicaDamage.failNextReads(nodeId);
             case REASSIGNMENT -> reassignPartition();
             case GRACEFUL_STOP -> operator.stopBroker(pickElement(cluster.getBrokerIds()), () -> active);
             case DRAIN -> operator.changeDraining();

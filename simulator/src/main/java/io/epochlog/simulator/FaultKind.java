@@ -31,6 +31,10 @@ enum FaultKind {
     EMPTIED_DISK,
     ROLLED_BACK_DISK,
     BIT_FLIP,
+    /** R14: a flipped bit on every broker at once, each in another batch. */
+    DAMAGE_ON_ALL_BROKERS,
+    /** EIO that does not repeat, or EMFILE, on a broker's next reads. */
+    TRANSIENT_READ_ERROR,
     REASSIGNMENT,
     /** SIGTERM: the broker hands over, and then its process ends. */
     GRACEFUL_STOP,

@@ -10,6 +10,7 @@ import io.epochlog.raft.RaftSettings;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.AdoptionSettings;
+import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public record NodeSettings(
             100,
             GroupSettings.DEFAULTS.maxOffsetBytes(),
             GroupSettings.DEFAULTS.maxMemberBytes());
+    private static final ScrubSettings SCRUB = new ScrubSettings(4_000);
 
     static NodeSettings drawSettings(RandomGenerator random) {
         StorageSettings storage =
@@ -88,6 +90,7 @@ public record NodeSettings(
                 listControllerEndpoints(),
                 new BrokerProfile(new Endpoint(host, 9092), new Endpoint(host, 9093), "", host),
                 storage,
+                SCRUB,
                 ControllerClientSettings.DEFAULTS,
                 replication,
                 GROUPS,

@@ -10,8 +10,9 @@ public final class BatchHeader {
 
     private static final int LENGTH_POSITION = 8;
     private static final int LEADER_EPOCH_POSITION = 12;
+    private static final int MAGIC_POSITION = 16;
     private static final int CHECKSUM_POSITION = 17;
-    private static final int ATTRIBUTES_POSITION = 21;
+    static final int ATTRIBUTES_POSITION = 21;
     private static final int LAST_OFFSET_DELTA_POSITION = 23;
     private static final int BASE_TIMESTAMP_POSITION = 27;
     private static final int MAX_TIMESTAMP_POSITION = 35;
@@ -81,9 +82,27 @@ public final class BatchHeader {
 
     /** Returns whether {@code batch}, which is exactly one batch, matches its CRC. */
     public static boolean hasValidChecksum(ByteBuffer batch) {
+        return computeChecksumDifference(batch) == 0;
+    }
+
+    /** Returns the XOR of the stored and the actual CRC of {@code batch}, which is exactly one batch. */
+    static int computeChecksumDifference(ByteBuffer batch) {
         CRC32C checksum = new CRC32C();
         checksum.update(batch.slice(ATTRIBUTES_POSITION, batch.limit() - ATTRIBUTES_POSITION));
-        return (int) checksum.getValue() == batch.getInt(CHECKSUM_POSITION);
+        return (int) checksum.getValue() ^ batch.getInt(CHECKSUM_POSITION);
+    }
+
+    /** Returns whether arbitrary bytes at {@code position} are a whole batch that matches its CRC. */
+    public static boolean isIntactBatch(ByteBuffer buffer, int position) {
+        int remainingBytes = buffer.limit() - position;
+        if (remainingBytes < SIZE_BYTES || buffer.get(position + MAGIC_POSITION) != 2) {
+            return false;
+        }
+        int sizeBytes = getBatchSize(buffer, position);
+        return sizeBytes >= SIZE_BYTES
+                && sizeBytes <= remainingBytes
+                && getOffsetCount(buffer, position) > 0
+                && hasValidChecksum(buffer.slice(position, sizeBytes));
     }
 
     /** Returns whether two batches, each filling its buffer, differ at most in the fields that the leader assigns. */

@@ -38,11 +38,13 @@ final class CheckpointJob {
         private final LogState log;
         private final LogImage image;
         private final CachedBatches batches;
+        private final @Nullable LogReplacement replacement;
         private LogFlush.@Nullable Result result;
 
         CapturedLog(LogState log) {
             this.log = log;
             image = log.beginCheckpoint();
+            replacement = log.takeReplacement();
             batches = log.getCachedBatches().shareFrom(image.storedLog().getEndOffset());
         }
 
@@ -116,7 +118,7 @@ final class CheckpointJob {
                                 new SegmentPolicy(context.settings(), featureVersion),
                                 captured.image,
                                 previous.number() + 1)
-                        .writeFiles(new SegmentAppender.Source(captured.batches, view, logPlan));
+                        .writeFiles(new SegmentAppender.Source(captured.batches, view, logPlan), captured.replacement);
             }
         }
     }

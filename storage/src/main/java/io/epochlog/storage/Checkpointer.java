@@ -3,6 +3,7 @@ package io.epochlog.storage;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,7 @@ final class Checkpointer {
     private final BiConsumer<LogState, DamagedDataException> damageHandler;
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
     private Checkpoint checkpoint;
+    private final List<Runnable> nextCallbacks = new ArrayList<>();
     private boolean running;
     private boolean cleanupDue;
     private @Nullable Timer cleanupTimer;
@@ -79,6 +81,13 @@ final class Checkpointer {
         cleanupDue = true;
     }
 
+    /** Starts a checkpoint as soon as none is running, and runs {@code onComplete} after it. */
+    void requestCheckpoint(Runnable onComplete) {
+        nextCallbacks.add(onComplete);
+        cleanupDue = true;
+        startCheckpointIfDue();
+    }
+
     /** Starts a checkpoint, or the next part of the running one, if it is due. */
     void startCheckpointIfDue() {
         if (running) {
@@ -105,12 +114,15 @@ final class Checkpointer {
         DoubleSupplier dueFraction =
                 schedule.beginCheckpoint(job.getCapturedLogs().size());
         EventLoop writerThread = context.threads().getWriters().getFirst().thread();
+        List<Runnable> callbacks = List.copyOf(nextCallbacks);
+        nextCallbacks.clear();
         wal.markBoundary(walCursor -> {
             List<WalFile> walFiles = wal.listFiles();
-            Runnable commit = () -> context.writeWithRetry(
-                    writerThread,
-                    () -> job.commitCheckpoint(writer, walCursor),
-                    result -> completeCheckpoint(job, result, startNanos));
+            Runnable commit = () ->
+                    context.writeWithRetry(writerThread, () -> job.commitCheckpoint(writer, walCursor), result -> {
+                        completeCheckpoint(job, result, startNanos);
+                        callbacks.forEach(Runnable::run);
+                    });
             context.writeWithRetry(writerThread, () -> job.planAdoption(walFiles, walCursor), _ -> {
                 pacer = new CheckpointPacer(context, job, dueFraction, commit);
                 pacer.startDueSlices();

@@ -1,12 +1,31 @@
 package io.epochlog.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /** Synced data is missing, unreadable or fails its checksum. */
 public final class DamagedDataException extends Exception {
+    private transient @Nullable OffsetRange range;
+
     public DamagedDataException(String message) {
         super(message);
     }
 
     public DamagedDataException(String message, Throwable cause) {
         super(message + ": " + cause.getMessage(), cause);
+    }
+
+    /** Returns the offsets whose batches or index entries are affected, or null if the damage is not in a segment. */
+    @Nullable
+    OffsetRange getRange() {
+        return range;
+    }
+
+    /** Records the affected offsets, cut to {@code segment}, unless they are already known. Returns this exception. */
+    DamagedDataException locateIn(Segment segment, long startOffset, long endOffset) {
+        if (range == null) {
+            range = new OffsetRange(
+                    Math.max(startOffset, segment.baseOffset()), Math.min(endOffset, segment.endOffset()));
+        }
+        return this;
     }
 }

@@ -18,6 +18,7 @@ final class DataDirectory {
     static final String WAL = "wal";
     static final String LOGS = "logs";
     static final String QUARANTINE = "quarantine";
+    static final String SCRUB = "scrub";
     static final String TEMPORARY_SUFFIX = ".tmp";
 
     /** A file ID is the number of the checkpoint that created the file, followed by a counter of this many bits. */
@@ -32,6 +33,8 @@ final class DataDirectory {
             IDENTITY + TEMPORARY_SUFFIX,
             CHECKPOINT,
             CHECKPOINT + TEMPORARY_SUFFIX,
+            SCRUB,
+            SCRUB + TEMPORARY_SUFFIX,
             WAL,
             LOGS,
             QUARANTINE);

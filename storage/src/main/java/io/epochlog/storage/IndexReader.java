@@ -48,7 +48,8 @@ final class IndexReader {
         }
         if (segment.isMissing()) {
             throw new DamagedDataException("the range from baseOffset=" + segment.baseOffset() + " to endOffset="
-                    + segment.endOffset() + " is marked as missing");
+                            + segment.endOffset() + " is marked as missing")
+                    .locateIn(segment, 0, Long.MAX_VALUE);
         }
         List<IndexPage> pages = listAllPages(partitionId, segment);
         return pages.subList(
@@ -111,7 +112,8 @@ final class IndexReader {
         if (chunk.isUnreadable()) {
             cachedEntries.evictFile(segment.getIndexPath(partitionId));
             throw new DamagedDataException("the chunk at position=" + chunk.position() + " of path="
-                    + segment.getPath(partitionId) + " and its index entry fail their checksums");
+                            + segment.getPath(partitionId) + " and its index entry fail their checksums")
+                    .locateIn(segment, chunk.baseOffset(), chunk.endOffset());
         }
     }
 
@@ -176,7 +178,8 @@ final class IndexReader {
             saveRebuiltPart(path, builder::writeTo);
         } else if (entries.stream().noneMatch(SegmentIndex.Entry::isUnreadable)) {
             throw new DamagedDataException("path=" + segment.getPath(partitionId) + " has other chunks from position="
-                    + page.start().chunkPosition() + " than were synced");
+                            + page.start().chunkPosition() + " than were synced")
+                    .locateIn(segment, page.start().offset(), page.end().offset());
         }
         return entries;
     }
@@ -190,7 +193,11 @@ final class IndexReader {
         long offset =
                 prefix.isEmpty() ? page.start().offset() : prefix.getLast().endOffset();
         List<SegmentIndex.Entry> entries = new ArrayList<>(prefix);
-        entries.addAll(chunkReader.scanEntries(partitionId, segment, position, offset, page.end()));
+        try {
+            entries.addAll(chunkReader.scanEntries(partitionId, segment, position, offset, page.end()));
+        } catch (DamagedDataException e) {
+            throw e.locateIn(segment, page.start().offset(), page.end().offset());
+        }
         return entries;
     }
 

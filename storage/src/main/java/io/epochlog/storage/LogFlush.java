@@ -60,7 +60,7 @@ final class LogFlush {
         nextFileId = checkpointNumber << DataDirectory.FILE_COUNTER_BITS;
     }
 
-    Result writeFiles(SegmentAppender.Source source) throws IOException {
+    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement) throws IOException {
         ByteBuffer installedState = log.startProducers().content();
         if (installedState != null) {
             ProducerSnapshot snapshot = writeSnapshot(log.start().offset(), IndexCursor.START, installedState);
@@ -73,6 +73,9 @@ final class LogFlush {
         }
         for (int index = 0; index < source.batches().getCount(); ) {
             index = appendToSegment(source, index);
+        }
+        if (replacement != null) {
+            applyReplacement(replacement);
         }
         try {
             dropExpiredSegments();
@@ -107,15 +110,70 @@ final class LogFlush {
         log = new StoredLog(log.start(), log.segments(), log.batchEpochs(), log.startProducers(), snapshot, 0);
     }
 
+    private void applyReplacement(LogReplacement replacement) throws IOException {
+        RangeReplacer replacer = new RangeReplacer(this::writeSegments, droppedSegments::add);
+        for (LogReplacement.Range range : replacement.ranges()) {
+            log = replacer.replaceRange(log, range);
+        }
+        LogSnapshot prefix = replacement.prefix();
+        if (prefix != null && prefix.offset() >= log.start().offset()) {
+            log = replacer.splitAt(log, prefix.offset());
+            dropSegments(
+                    log.segments().size()
+                            - log.listSegmentsFrom(prefix.offset()).size(),
+                    prefix.producerState());
+            dropRecentSnapshotIfDamaged();
+        }
+    }
+
+    private List<Segment> writeSegments(SegmentAppender.Source source, boolean confirmed) throws IOException {
+        List<Segment> segments = new ArrayList<>();
+        for (int index = 0; index < source.batches().getCount(); ) {
+            Segment segment = createSegment(source, index);
+            prepareDirectory(segment);
+            SegmentAppender appender = new SegmentAppender(context, worker.writeBuffer(), partitionId, segment, source);
+            if (!confirmed) {
+                appender.invalidateChecksums();
+            }
+            index = appender.appendBatches(index, policy.getFullSizeBytes(), new ArrayList<>());
+            segments.add(appender.getSegment());
+            unsyncedPaths.add(appender.getSegment().getPath(partitionId));
+        }
+        return segments;
+    }
+
+    private void dropRecentSnapshotIfDamaged() {
+        try {
+            new StoredProducers(worker.segmentReader(), partitionId, log).verifySnapshot(log.recentProducers());
+        } catch (DamagedDataException e) {
+            log = new StoredLog(
+                    log.start(),
+                    log.segments(),
+                    log.batchEpochs(),
+                    log.startProducers(),
+                    log.startProducers(),
+                    Integer.MAX_VALUE);
+        }
+    }
+
     private void dropExpiredSegments() throws IOException, DamagedDataException {
         int droppedCount = log.segments().size()
                 - log.listSegmentsFrom(image.logStartOffset()).size();
         if (droppedCount == 0) {
             return;
         }
+        dropSegments(
+                droppedCount,
+                encodeProducers(log.segments().get(droppedCount - 1).endOffset()));
+    }
+
+    /** {@code producerState} is the state as of the end of the dropped segments. */
+    private void dropSegments(int droppedCount, ByteBuffer producerState) throws IOException {
         List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);
-        RetentionMark start = log.segments().get(droppedCount - 1).marks().getLast();
-        ProducerSnapshot snapshot = writeSnapshot(start.offset(), IndexCursor.START, encodeProducers(start.offset()));
+        RetentionMark start = droppedCount == 0
+                ? log.start()
+                : log.segments().get(droppedCount - 1).marks().getLast();
+        ProducerSnapshot snapshot = writeSnapshot(start.offset(), IndexCursor.START, producerState);
         List<EpochEntry> epochs = log.batchEpochs();
         int firstEpochIndex =
                 Search.countPrefix(epochs.size(), index -> epochs.get(index).startOffset() <= start.offset()) - 1;

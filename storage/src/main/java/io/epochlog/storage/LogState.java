@@ -31,6 +31,9 @@ final class LogState {
 
     private boolean replacedSinceCheckpoint;
 
+    private @Nullable LogReplacement replacement;
+    private long replacementGeneration;
+
     LogState(LogImage image) {
         partitionId = image.partitionId();
         image.history().forEach(history::addEntry);
@@ -174,6 +177,19 @@ final class LogState {
         lowestTruncation = null;
         replacedSinceCheckpoint = false;
         return new LogImage(partitionId, logStartOffset, highWatermark, List.copyOf(history.getEntries()), storedLog);
+    }
+
+    /** Has the next checkpoint apply {@code newReplacement}, unless the log is truncated first. */
+    void requestReplacement(LogReplacement newReplacement) {
+        replacement = newReplacement;
+        replacementGeneration = generation;
+    }
+
+    @Nullable
+    LogReplacement takeReplacement() {
+        LogReplacement result = replacementGeneration == generation ? replacement : null;
+        replacement = null;
+        return result;
     }
 
     /** Adopts the files that a checkpoint wrote, as far as they are still part of the log; returns whether all are. */

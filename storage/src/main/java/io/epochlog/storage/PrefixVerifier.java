@@ -16,7 +16,7 @@ final class PrefixVerifier {
     static long findVerifiedEnd(SegmentReader reader, PartitionId partitionId, StoredLog log) {
         PrefixVerifier verifier = new PrefixVerifier();
         try {
-            new StoredProducers(reader, partitionId, log).verifyStartSnapshot();
+            new StoredProducers(reader, partitionId, log).verifySnapshot(log.startProducers());
             verifier.verifiedOffset = log.start().offset();
             for (Segment segment : log.segments()) {
                 LOG.info(

@@ -64,11 +64,7 @@ final class ProducerBlocks {
         ByteBuffer block = blocks.slice(blocks.position(), BLOCK_BYTES);
         blocks.position(blocks.position() + BLOCK_BYTES);
         int length = block.getInt(12);
-        if (block.getInt(0) != MAGIC
-                || block.getInt(4) != FileIo.FORMAT_VERSION
-                || length <= 0
-                || length > BLOCK_BYTES - HEADER_BYTES
-                || block.getInt(8) != computeChecksum(block.slice(HEADER_BYTES, length), offset, index)) {
+        if (!isIntact(block, offset, index)) {
             throw new DamagedDataException(
                     description + " " + FileIo.describeDamage(block, MAGIC, FileIo.FORMAT_VERSION));
         }
@@ -81,6 +77,22 @@ final class ProducerBlocks {
         } catch (MalformedDataException e) {
             throw new DamagedDataException(description + " is malformed", e);
         }
+    }
+
+    /** Corrects {@code block} if the flip of one bit makes it intact. */
+    static void correctFlippedBit(ByteBuffer block, long offset, int index) {
+        if (block.limit() == BLOCK_BYTES && !isIntact(block, offset, index)) {
+            BitErrors.correctFlippedBit(block, BLOCK_BYTES, () -> isIntact(block, offset, index));
+        }
+    }
+
+    private static boolean isIntact(ByteBuffer block, long offset, int index) {
+        int length = block.getInt(12);
+        return block.getInt(0) == MAGIC
+                && block.getInt(4) == FileIo.FORMAT_VERSION
+                && length > 0
+                && length <= BLOCK_BYTES - HEADER_BYTES
+                && block.getInt(8) == computeChecksum(block.slice(HEADER_BYTES, length), offset, index);
     }
 
     private static int computeChecksum(ByteBuffer payload, long offset, int index) {

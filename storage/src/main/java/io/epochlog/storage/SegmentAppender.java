@@ -28,6 +28,7 @@ final class SegmentAppender {
     private final SegmentIndex.Builder indexBuilder;
     private Segment segment;
     private ByteBuffer buffer;
+    private boolean invalidatesChecksums;
 
     /** One log's batches that are in no segment, and where their bytes are. */
     record Source(CachedBatches batches, CacheView view, AdoptionPlan plan) {
@@ -60,6 +61,11 @@ final class SegmentAppender {
         this.source = source;
         indexBuilder = SegmentIndex.Builder.createForAppend(segment);
         buffer = writeBuffer.reserveBytes(context.settings().cacheBlockBytes());
+    }
+
+    /** Makes all later chunks fail their checksums, for batches that no read may return before a repair confirms them. */
+    void invalidateChecksums() {
+        invalidatesChecksums = true;
     }
 
     Segment getSegment() {
@@ -134,6 +140,9 @@ final class SegmentAppender {
             batches.copyBatches(source.view(), firstIndex, endIndex, content.bytes());
         }
         SegmentChunks.completeChunk(chunk, content, trailer, segment.getChecksumSalt(partitionId), segment.sizeBytes());
+        if (invalidatesChecksums) {
+            SegmentChunks.invalidateChecksum(chunk);
+        }
         SegmentIndex.Entry entry = SegmentIndex.describeChunk(segment.sizeBytes(), chunk.capacity(), content);
         indexBuilder.addEntry(entry);
         segment = segment.addChunk(entry, List.copyOf(extentIds), indexBuilder, extendMarks(appendTimes, endIndex));

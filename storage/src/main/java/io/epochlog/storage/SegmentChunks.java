@@ -94,14 +94,16 @@ final class SegmentChunks {
     /** Returns a view of the content of the chunk at the start of {@code chunk}. */
     static ChunkContent verifyChunk(ByteBuffer chunk, long salt, String path, int position)
             throws DamagedDataException {
-        int payloadBytes = readPayloadBytes(chunk);
-        if (payloadBytes < BatchHeader.SIZE_BYTES
-                || payloadBytes > chunk.limit() - HEADER_BYTES
-                || chunk.getInt(CHECKSUM_POSITION) != computeChecksum(chunk, payloadBytes, salt, position)) {
+        if (!isIntact(chunk, salt, position)) {
             throw new DamagedDataException("the chunk at position=" + position + " of path=" + path + " "
                     + FileIo.describeDamage(
                             chunk, hasReferences(chunk) ? REFERENCES_MAGIC : BATCHES_MAGIC, LATEST_VERSION));
         }
+        return parseContent(chunk);
+    }
+
+    private static ChunkContent parseContent(ByteBuffer chunk) {
+        int payloadBytes = readPayloadBytes(chunk);
         ByteBuffer payload = chunk.slice(HEADER_BYTES, payloadBytes);
         if (chunk.getInt(VERSION_POSITION) == 1) {
             return new ChunkContent(payload, hasReferences(chunk), List.of());
@@ -111,6 +113,51 @@ final class SegmentChunks {
                 payload.slice(0, contentBytes),
                 hasReferences(chunk),
                 decodeTrailer(payload.slice(contentBytes, payloadBytes - contentBytes)));
+    }
+
+    /** Corrects a damaged chunk if the flip of one bit makes it pass its checksum, and returns whether it did. */
+    static boolean correctFlippedBit(ByteBuffer chunk, long salt, int position) {
+        long payloadBitIndex = findFlippedBit(chunk, salt, position);
+        if (payloadBitIndex >= 0) {
+            BitErrors.flipBit(chunk, payloadBitIndex);
+            return true;
+        }
+        return BitErrors.correctFlippedBit(chunk, HEADER_BYTES, () -> isIntact(chunk, salt, position));
+    }
+
+    /** Returns the index in {@code chunk} of the payload bit whose flip explains its checksum, or -1. */
+    private static long findFlippedBit(ByteBuffer chunk, long salt, int position) {
+        if (!hasWholePayload(chunk)) {
+            return -1;
+        }
+        int payloadBytes = readPayloadBytes(chunk);
+        long bitIndex = BitErrors.findFlippedBit(
+                chunk.getInt(CHECKSUM_POSITION) ^ computeChecksum(chunk, payloadBytes, salt, position), payloadBytes);
+        return bitIndex < 0 ? -1 : HEADER_BYTES * Byte.SIZE + bitIndex;
+    }
+
+    /** Returns where the batches or references end according to header and trailer, unverified, or -1. */
+    static int findContentEnd(ByteBuffer chunk) {
+        if (!hasWholePayload(chunk)) {
+            return -1;
+        }
+        int payloadEnd = HEADER_BYTES + readPayloadBytes(chunk);
+        return chunk.getInt(VERSION_POSITION) == 1 ? payloadEnd : payloadEnd - chunk.getInt(payloadEnd - Integer.BYTES);
+    }
+
+    /** Makes the chunk that starts in {@code block} fail its checksum, in a way that no correction undoes. */
+    static void invalidateChecksum(ByteBuffer block) {
+        block.putInt(CHECKSUM_POSITION, ~block.getInt(CHECKSUM_POSITION));
+    }
+
+    private static boolean hasWholePayload(ByteBuffer chunk) {
+        int payloadBytes = readPayloadBytes(chunk);
+        return payloadBytes >= BatchHeader.SIZE_BYTES && payloadBytes <= chunk.limit() - HEADER_BYTES;
+    }
+
+    private static boolean isIntact(ByteBuffer chunk, long salt, int position) {
+        return hasWholePayload(chunk)
+                && chunk.getInt(CHECKSUM_POSITION) == computeChecksum(chunk, readPayloadBytes(chunk), salt, position);
     }
 
     /** Ignores what follows the append times, where a later version can add fields. */

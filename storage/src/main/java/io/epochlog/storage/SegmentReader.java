@@ -62,8 +62,19 @@ final class SegmentReader {
             PartitionId partitionId, StoredLog log, long offset, long endOffset, int maxBytes)
             throws DamagedDataException {
         Segment segment = log.listSegmentsFrom(offset).getFirst();
+        try {
+            return readSegment(partitionId, log, segment, offset, endOffset, maxBytes);
+        } catch (DamagedDataException e) {
+            throw e.locateIn(segment, offset, offset + 1);
+        }
+    }
+
+    private ReadResult.Batches readSegment(
+            PartitionId partitionId, StoredLog log, Segment segment, long offset, long endOffset, int maxBytes)
+            throws DamagedDataException {
         long limitOffset = Math.min(endOffset, segment.endOffset());
         List<SegmentIndex.Entry> chunks = selectChunks(partitionId, segment, offset, limitOffset, maxBytes);
+        indexReader.checkReadable(partitionId, segment, chunks.getFirst());
         int startPosition = chunks.getFirst().position();
         String path = segment.getPath(partitionId);
         ByteBuffer content =
@@ -129,11 +140,15 @@ final class SegmentReader {
     ChunkContent readChunk(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk)
             throws DamagedDataException {
         indexReader.checkReadable(partitionId, segment, chunk);
-        return chunkReader.readChunk(partitionId, segment, chunk);
+        try {
+            return chunkReader.readChunk(partitionId, segment, chunk);
+        } catch (DamagedDataException e) {
+            throw e.locateIn(segment, chunk.baseOffset(), chunk.endOffset());
+        }
     }
 
-    /** Returns consecutive chunks, from the one with {@code offset}, that hold about {@code maxBytes} after it. */
-    private List<SegmentIndex.Entry> selectChunks(
+    /** Returns consecutive chunks, from the one with {@code offset}, that hold about {@code maxBytes} after it. Only the first can be unreadable. */
+    List<SegmentIndex.Entry> selectChunks(
             PartitionId partitionId, Segment segment, long offset, long endOffset, int maxBytes)
             throws DamagedDataException {
         List<SegmentIndex.Entry> selected = new ArrayList<>();
@@ -141,7 +156,6 @@ final class SegmentReader {
         for (IndexPage page : indexReader.listPages(partitionId, segment, offset, endOffset)) {
             for (SegmentIndex.Entry chunk : indexReader.listChunks(partitionId, segment, page, offset, endOffset)) {
                 if (selected.isEmpty()) {
-                    indexReader.checkReadable(partitionId, segment, chunk);
                     // Only decides how much to read ahead, so an offset gap in the chunk does no harm.
                     selectedBytes = (long) ((double) chunk.batchBytes()
                             * (chunk.endOffset() - offset)

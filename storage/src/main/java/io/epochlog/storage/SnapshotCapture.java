@@ -17,14 +17,24 @@ final class SnapshotCapture {
     private final CachedBatches cachedBatches;
 
     SnapshotCapture(LogState log) {
+        this(log, log.getLogStartOffset());
+    }
+
+    /** Captures the state as of another replica's log start, from the start of the first segment to the high watermark. */
+    SnapshotCapture(LogState log, long logStartOffset) {
         partitionId = log.getPartitionId();
-        logStartOffset = log.getLogStartOffset();
+        this.logStartOffset = logStartOffset;
         history = List.copyOf(log.getHistory().getEntries());
         storedLog = log.getStoredLog();
         cachedBatches = log.getCachedBatches().copyFrom(storedLog.getEndOffset());
     }
 
     LogSnapshot createSnapshot(SegmentReader reader) throws DamagedDataException {
+        return createSnapshotFrom(reader, storedLog);
+    }
+
+    /** Like {@link #createSnapshot}, with the stored producer state taken from {@code producerSource}. */
+    LogSnapshot createSnapshotFrom(SegmentReader reader, StoredLog producerSource) throws DamagedDataException {
         long offset;
         Map<Long, ProducerEntry> overlay = new HashMap<>();
         if (logStartOffset < storedLog.getEndOffset()) {
@@ -43,6 +53,6 @@ final class SnapshotCapture {
         return new LogSnapshot(
                 offset,
                 history.stream().filter(entry -> entry.startOffset() < offset).toList(),
-                new StoredProducers(reader, partitionId, storedLog).encodeState(offset, overlay.values()));
+                new StoredProducers(reader, partitionId, producerSource).encodeState(offset, overlay.values()));
     }
 }

@@ -21,6 +21,9 @@ final class StorageMetrics {
     final Metrics.Counter quarantines;
     final Metrics.Counter damageDetections;
     final Metrics.Counter historyRepairs;
+    final Metrics.Counter repairs;
+    final Metrics.Counter repairedBytes;
+    final Metrics.Counter producerStateLosses;
 
     StorageMetrics(Metrics metrics) {
         walCommitDuration = metrics.createHistogram("storage_wal_commit_seconds", "Time to write and sync a WAL frame");
@@ -45,5 +48,12 @@ final class StorageMetrics {
         quarantines = metrics.createCounter("storage_quarantines_total", "Log suffixes saved to quarantine");
         damageDetections = metrics.createCounter("storage_damage_detections_total", "Detections of lost synced data");
         historyRepairs = metrics.createCounter("storage_history_repairs_total", "Epoch histories repaired at start-up");
+        repairs =
+                metrics.createCounter("storage_repairs_total", "Replacements of damaged ranges or producer snapshots");
+        repairedBytes =
+                metrics.createCounter("storage_repaired_bytes_total", "Bytes of batches that replaced damaged ranges");
+        producerStateLosses = metrics.createCounter(
+                "storage_producer_state_losses_total",
+                "Repairs that omitted producer state that every replica had lost");
     }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.FeatureVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class StoreJournal {
     private final WalWriter wal;
     private final Checkpointer checkpointer;
     private final DiskSpaceMonitor diskSpace;
+    private final RepairScheduler repairs;
     private @Nullable StorageListener listener;
     private long metadataIndex;
 
@@ -27,6 +29,7 @@ final class StoreJournal {
         state = loader.getState();
         cache = loader.getCache();
         diskSpace = new DiskSpaceMonitor(context);
+        repairs = new RepairScheduler(context, this);
         WalFileSet files = new WalFileSet(
                 context.disk(),
                 context.settings(),
@@ -62,6 +65,15 @@ final class StoreJournal {
         return diskSpace;
     }
 
+    RepairScheduler getRepairs() {
+        return repairs;
+    }
+
+    /** Release 0.1.0 neither answers a repair request nor reads the resulting segments. */
+    boolean isRangeRepairEnabled() {
+        return state.getFeatureVersion() >= FeatureVersion.V2;
+    }
+
     void setListener(StorageListener listener) {
         this.listener = listener;
     }
@@ -92,12 +104,31 @@ final class StoreJournal {
         state.markDirty(log);
     }
 
-    /** R2: notes the damage durably and tells the listener. Nothing is discarded before the next incarnation. */
+    /**
+     * Applies {@code replacement} atomically with the next checkpoint, and then runs {@code onComplete}. The log's content does
+     * not change, so the WAL needs no entry. A log has one replacement in progress at a time.
+     */
+    void replaceRanges(LogState log, LogReplacement replacement, Runnable onComplete) {
+        log.requestReplacement(replacement);
+        state.markDirty(log);
+        checkpointer.requestCheckpoint(onComplete);
+    }
+
+    /** R14: has the damage repaired in place. Without range repair, the log must be cut before the damage instead. */
     void reportDamage(LogState log, DamagedDataException damage) {
+        if (isRangeRepairEnabled()) {
+            repairs.recordDamage(log, damage);
+        } else {
+            reportLostSuffix(log, String.valueOf(damage.getMessage()));
+        }
+    }
+
+    /** R2: notes the loss durably and tells the listener. Nothing is discarded before the next incarnation. */
+    void reportLostSuffix(LogState log, String reason) {
         if (log.isDeleted() || state.isDamaged(log.getPartitionId())) {
             return;
         }
-        LOG.error("Damaged data in partition={}: {}", log.getPartitionId(), damage.getMessage());
+        LOG.error("Damaged data in partition={}: {}", log.getPartitionId(), reason);
         context.metrics().damageDetections.increment();
         applyEntry(new WalEntry.MarkDamaged(log.getPartitionId()));
         wal.awaitDurable(() -> {

@@ -44,6 +44,7 @@ final class StoreLoader implements WalFrames.EntryHandler {
         List.copyOf(repairedPartitions).forEach(this::recordRepair);
         cache = new TailCache(disk, settings, checkpoint.walCursor().address());
         walReader = new WalReader(disk, identity.getChecksumSalt(), cache);
+        walReader.enableSalvage(() -> getState().getFeatureVersion() >= FeatureVersion.V2);
         walEnd = walReader.readFrames(checkpoint.walCursor(), this);
         unattributedDamage = storedCheckpoint == null || walReader.detectDamage(walEnd);
         if (unattributedDamage) {

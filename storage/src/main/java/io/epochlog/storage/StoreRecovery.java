@@ -4,6 +4,7 @@ import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,7 +14,10 @@ final class StoreRecovery {
 
     private StoreRecovery() {}
 
-    static StoreLoader recoverStore(StoreContext context, DirectoryIdentity identity) throws IOException {
+    /** The recovered store, and the damaged ranges that recovery has found. */
+    record Result(StoreLoader loader, List<ScrubState.DamageMarks> damage) {}
+
+    static Result recoverStore(StoreContext context, DirectoryIdentity identity) throws IOException {
         Disk disk = context.disk();
         StoreLoader loader = new StoreLoader(disk, identity, context.settings());
         if (!loader.listUnmovedExtents().isEmpty()) {
@@ -21,9 +25,24 @@ final class StoreRecovery {
             loader.getWalReader().removeExtents(loader.listUnmovedExtents());
         }
         context.metrics().historyRepairs.add(loader.getRepairCount());
+        Set<Long> addresses = loader.getWalReader().getUnverifiedBatchAddresses();
+        int salvagedFrameCount = loader.getWalReader().getSalvagedFrameCount();
+        List<ScrubState.DamageMarks> damage = List.of();
+        if (salvagedFrameCount > 0) {
+            damage = SalvagedBatches.requestReplacements(
+                    loader.getState(), loader.getCache().getView(), addresses);
+            LOG.error(
+                    "Damaged WAL: replayed frameCount={} with wrong checksums; to repair: {}",
+                    salvagedFrameCount,
+                    damage);
+            context.metrics().damageDetections.add(salvagedFrameCount);
+        }
         if (loader.hasUnattributedDamage()) {
             context.metrics().damageDetections.increment();
             restartWal(context, loader);
+            loader = new StoreLoader(disk, identity, context.settings());
+        } else if (salvagedFrameCount > 0) {
+            writeCheckpoint(context, loader, loader.getWalEnd());
             loader = new StoreLoader(disk, identity, context.settings());
         }
 
@@ -33,7 +52,7 @@ final class StoreRecovery {
             }
         }
 
-        return loader;
+        return new Result(loader, damage);
     }
 
     /**
@@ -74,6 +93,19 @@ final class StoreRecovery {
             FileIo.syncDirectory(disk, directory);
         }
 
+        boolean hasWalFiles = !loader.getWalReader().getFiles().isEmpty();
+        writeCheckpoint(
+                context,
+                loader,
+                new WalCursor(restartAddress, hasWalFiles ? end.sequence() : 0, end.checksum(), end.incarnation()));
+        for (String path : unidentifiedPaths) {
+            disk.delete(path);
+        }
+        FileIo.syncDirectory(disk, DataDirectory.WAL);
+    }
+
+    private static void writeCheckpoint(StoreContext context, StoreLoader loader, WalCursor walCursor)
+            throws IOException {
         CheckpointJob job = new CheckpointJob(
                 context,
                 loader.getCheckpoint(),
@@ -84,13 +116,6 @@ final class StoreRecovery {
                 0,
                 job.getCapturedLogs().size());
         job.syncLogs(0, job.getCapturedLogs().size());
-        boolean hasWalFiles = !loader.getWalReader().getFiles().isEmpty();
-        job.commitCheckpoint(
-                loader.createCheckpointWriter(),
-                new WalCursor(restartAddress, hasWalFiles ? end.sequence() : 0, end.checksum(), end.incarnation()));
-        for (String path : unidentifiedPaths) {
-            disk.delete(path);
-        }
-        FileIo.syncDirectory(disk, DataDirectory.WAL);
+        job.commitCheckpoint(loader.createCheckpointWriter(), walCursor);
     }
 }

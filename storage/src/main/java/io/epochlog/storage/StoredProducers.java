@@ -74,8 +74,8 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
         });
     }
 
-    void verifyStartSnapshot() throws DamagedDataException {
-        visitState(log.startProducers(), log.start().offset(), List.of(), entry -> {});
+    void verifySnapshot(ProducerSnapshot snapshot) throws DamagedDataException {
+        visitState(snapshot, snapshot.offset(), List.of(), entry -> {});
     }
 
     private <T> T runQuery(long offset, Query<T> query) throws DamagedDataException {

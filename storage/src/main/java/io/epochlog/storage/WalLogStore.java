@@ -51,7 +51,9 @@ public final class WalLogStore implements LogStore {
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
                 runtime.loop(), runtime.disk(), settings, new DiskThreads(runtime, settings, metrics), metrics);
-        StoreJournal journal = new StoreJournal(context, identity, StoreRecovery.recoverStore(context, identity));
+        StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
+        StoreJournal journal = new StoreJournal(context, identity, recovery.loader());
+        recovery.damage().forEach(journal.getRepairs()::restoreMarks);
         WalLogStore store = new WalLogStore(context, identity, journal);
         Checkpointer checkpointer = journal.getCheckpointer();
         LOG.info(
@@ -68,6 +70,22 @@ public final class WalLogStore implements LogStore {
         runtime.loop().execute(checkpointer::startCheckpointIfDue);
         store.registerGauges(runtime.metrics());
         return store;
+    }
+
+    /** R14: returns this store as a source for the repairs of other replicas. */
+    public RepairSource getRepairSource() {
+        return new LocalRepairSource(context, journal);
+    }
+
+    /** R14: starts the scrub and the repair of damage. Blocks; call it once, after {@link #open}. */
+    public void startRepairs(RepairPeers peers, ScrubSettings settings, Metrics metrics) {
+        Scrubber scrubber = new Scrubber(context, journal, settings, metrics);
+        scrubber.start();
+        journal.getRepairs().startRepairs(peers, scrubber::requestSave);
+        metrics.registerGauge(
+                "storage_damaged_ranges",
+                "Damaged ranges and producer snapshots that are not repaired yet",
+                journal.getRepairs()::countDamagedRanges);
     }
 
     @Override

@@ -229,6 +229,10 @@ final class WalPartitionLog implements PartitionLog {
             context.loop().execute(() -> completion.accept(result));
             return;
         }
+        if (journal.getRepairs().isMarked(log, offset)) {
+            context.loop().execute(() -> completion.accept(ReadResult.Failure.DAMAGED));
+            return;
+        }
         context.metrics().segmentReads.increment();
         StoredLog storedLog = log.getStoredLog();
         context.readInBackground(
@@ -299,8 +303,21 @@ final class WalPartitionLog implements PartitionLog {
         removeSuffix(getLogStartOffset(), quarantine, () -> applySnapshot(copy), onApplied);
     }
 
-    /** R2: cuts the log to its verified prefix, and moves the rest to quarantine. */
+    /** R2: cuts the log before the damage that cannot be repaired, and moves the rest to quarantine. */
     void discardDamagedSuffix(Runnable onApplied) {
+        if (!journal.isRangeRepairEnabled()) {
+            discardUnverifiedSuffix(onApplied);
+            return;
+        }
+        LogPosition batch = journal.getRepairs().findDiscardedBatch(log);
+        if (batch == null) {
+            context.loop().execute(onApplied);
+        } else {
+            removeSuffix(batch.offset(), true, () -> applyTruncation(batch), onApplied);
+        }
+    }
+
+    private void discardUnverifiedSuffix(Runnable onApplied) {
         StoredLog storedLog = log.getStoredLog();
         DiskThreads.Worker worker = context.threads().getMaintenanceWorker();
         context.writeWithRetry(

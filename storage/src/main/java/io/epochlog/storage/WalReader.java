@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +32,9 @@ final class WalReader {
     private long loadedAddress;
     private long lastFrameAddress;
     private boolean unreadable;
+    private BooleanSupplier salvageEnabled = () -> false;
+    private final Set<Long> unverifiedBatchAddresses = new TreeSet<>();
+    private int salvagedFrameCount;
 
     WalReader(Disk disk, long salt, TailCache cache) throws IOException {
         this.disk = disk;
@@ -60,6 +66,20 @@ final class WalReader {
     /** Returns the files whose header or size is wrong. */
     List<String> getUnidentifiedPaths() {
         return unidentifiedPaths;
+    }
+
+    /** Lets {@link #readFrames} continue past the damage that {@link WalFrameSalvage} can locate, while {@code condition} holds. */
+    void enableSalvage(BooleanSupplier condition) {
+        salvageEnabled = condition;
+    }
+
+    int getSalvagedFrameCount() {
+        return salvagedFrameCount;
+    }
+
+    /** Returns the replayed batches of salvaged frames that must not be served. */
+    Set<Long> getUnverifiedBatchAddresses() {
+        return unverifiedBatchAddresses;
     }
 
     /** Passes the entries of all valid frames from {@code start} to {@code handler}, and returns the end of the last. */
@@ -129,19 +149,46 @@ final class WalReader {
     }
 
     private WalFrames.@Nullable Header loadFrame(WalCursor cursor) {
+        WalFrames.Header header = loadHeader(cursor);
+        if (header == null || !loadRange(header.end().address())) {
+            return null;
+        }
+        boolean intact = header.payloadChecksum()
+                == WalFrames.computePayloadChecksum(cache.getView(), cursor.address(), header.payloadBytes());
+        return intact || (salvageEnabled.getAsBoolean() && salvagePayload(cursor.address(), header)) ? header : null;
+    }
+
+    private WalFrames.@Nullable Header loadHeader(WalCursor cursor) {
         long address = cursor.address();
         if (!loadRange(address + Disk.BLOCK_SIZE)) {
             return null;
         }
-        WalFrames.Header header =
-                WalFrames.parseHeader(cache.getView().getSlice(address, loadedAddress), address, salt);
-        boolean valid = header != null
-                && header.previousChecksum() == cursor.checksum()
-                && header.end().sequence() == cursor.sequence() + 1
-                && loadRange(header.end().address())
-                && header.payloadChecksum()
-                        == WalFrames.computePayloadChecksum(cache.getView(), address, header.payloadBytes());
-        return valid ? header : null;
+        ByteBuffer block = cache.getView().getSlice(address, loadedAddress);
+        WalFrames.Header header = WalFrames.parseHeader(block, address, salt);
+        if (header == null && salvageEnabled.getAsBoolean()) {
+            header = WalFrameSalvage.correctHeader(block, address, salt);
+            salvagedFrameCount += header == null ? 0 : 1;
+        }
+        return header != null
+                        && header.previousChecksum() == cursor.checksum()
+                        && header.end().sequence() == cursor.sequence() + 1
+                ? header
+                : null;
+    }
+
+    /** A torn write loses whole sectors, so in the last frame anything more than a flipped bit counts as one. */
+    private boolean salvagePayload(long address, WalFrames.Header header) {
+        WalFrameSalvage salvage = new WalFrameSalvage(cache.getView(), address, header);
+        List<Long> batchAddresses = salvage.correctFlippedBit();
+        if (batchAddresses == null && loadHeader(header.end()) != null) {
+            batchAddresses = salvage.locateDamagedBatches();
+        }
+        if (batchAddresses == null) {
+            return false;
+        }
+        salvagedFrameCount++;
+        unverifiedBatchAddresses.addAll(batchAddresses);
+        return true;
     }
 
     private boolean loadRange(long endAddress) {

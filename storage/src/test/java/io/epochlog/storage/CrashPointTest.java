@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
@@ -115,6 +116,7 @@ class CrashPointTest {
 
     @Test
     void repairKeepsReportingDamageUntilItIsDiscarded() {
+        assumeTrue(featureVersion == FeatureVersion.V1, "later versions repair the range instead");
         crashAtEveryOperation(
                 fixture -> {
                     appendThreeEpochs(fixture);

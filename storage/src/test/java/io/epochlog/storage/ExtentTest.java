@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
@@ -129,6 +130,10 @@ class ExtentTest {
             fixture.openStore();
 
             assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches.subList(0, 20));
+            if (featureVersion >= FeatureVersion.V2) {
+                fixture.assertDamageStaysInPlace();
+                continue;
+            }
             fixture.beginIncarnation();
             fixture.evictCache();
 
@@ -192,6 +197,7 @@ class ExtentTest {
 
     @Test
     void quarantineOfADamagedLogNeedsSpaceForOnlyAPartOfIt() throws IOException {
+        assumeTrue(featureVersion == FeatureVersion.V1, "later versions repair the range instead");
         fixture = new StoreFixture(1, SETTINGS);
         fixture.featureVersion = featureVersion;
         fixture.openStore();
@@ -218,6 +224,8 @@ class ExtentTest {
         if (featureVersion >= FeatureVersion.V2) {
             assertThat(fixture.readLog(fixture.getLog())).hasSizeLessThan(BATCH_COUNT);
             assertThat(readOtherLog()).hasSizeLessThan(BATCH_COUNT);
+            fixture.assertDamageStaysInPlace();
+            return;
         }
         assertThat(fixture.store.getDiskReport().damagedPartitions())
                 .containsExactly(StoreFixture.PARTITION, OTHER_PARTITION);

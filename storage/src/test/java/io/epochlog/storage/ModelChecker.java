@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,6 +83,9 @@ final class ModelChecker {
         boolean changeWasPending = runPendingChange();
         fixture.openStore();
         boolean rolledBack = fixture.store.getDiskReport().allPartitionsDamaged();
+        if (bitsFlipped && fixture.store.getFeatureVersion() >= FeatureVersion.V2) {
+            scrubAndRepair();
+        }
         List<List<ByteBuffer>> contents = new ArrayList<>();
         for (int index = 0; index < PARTITION_COUNT; index++) {
             contents.add(fixture.readLog(getLog(index)));
@@ -293,6 +297,16 @@ final class ModelChecker {
         if (!(result instanceof SequenceCheck.Gap && hasDamage())) {
             assertThat(result).as("partition=%s, %s", index, sequence).isEqualTo(expected);
         }
+    }
+
+    /** R14: afterwards every log must be complete. The scrub keeps running beside the later operations. */
+    private void scrubAndRepair() {
+        long passCount = fixture.getCount("scrub_passes");
+        fixture.store.startRepairs(
+                new ModelPeer(fixture.loop, this::getModel), new ScrubSettings(1), fixture.node.getMetrics());
+        // The first pass can be the rest of one from before the restart.
+        fixture.waitUntil(() -> fixture.getCount("scrub_passes") >= passCount + 2
+                && fixture.node.getMetrics().readGauge("storage_damaged_ranges") == 0);
     }
 
     private boolean hasDamage() {

@@ -49,6 +49,7 @@ class ParserFuzzTest {
             fixture.disk.restoreSnapshot(intact);
             String path = paths.get(iteration % paths.size());
             fixture.disk.replaceFile(path, mutateBytes(fixture.disk.readFile(path)));
+            long detectionCount = fixture.getCount("damage_detections");
             fixture.openStore();
             WalPosition walPosition = fixture.store.getDurableWalPosition();
             List<ByteBuffer> content = fixture.readLog(fixture.getLog());
@@ -60,6 +61,9 @@ class ParserFuzzTest {
                 fixture.beginIncarnation();
                 assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches.subList(13, Math.max(13, (int)
                         fixture.getLog().getLogEndOffset())));
+            } else if (fixture.getCount("damage_detections") > detectionCount) {
+                damageCount++;
+                assertThat(fixture.getLog().getLogEndOffset()).as(path).isEqualTo(50);
             } else if (walPosition.incarnation() > 0 || content.size() == 37) {
                 assertThat(content).as(path).hasSize(37);
                 assertThat(check).isEqualTo(new SequenceCheck.Duplicate(49));

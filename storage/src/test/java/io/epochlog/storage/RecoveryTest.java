@@ -175,7 +175,11 @@ class RecoveryTest {
         fixture.openStore();
         if (fixture.featureVersion >= FeatureVersion.V2) {
             // Start-up opens no segment.
-            assertThat(fixture.readLog(fixture.getLog())).hasSize(4);
+            assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches.subList(0, 4));
+            assertThat(fixture.readFrom(fixture.getLog(), 11).getBatchesOrEmpty())
+                    .isEqualTo(batches.get(11));
+            fixture.assertDamageStaysInPlace();
+            return;
         }
         assertThat(fixture.store.getDiskReport().damagedPartitions()).containsExactly(StoreFixture.PARTITION);
         fixture.beginIncarnation();
@@ -189,6 +193,10 @@ class RecoveryTest {
         fixture.evictCache();
         fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), (SegmentChunks.HEADER_BYTES + 7) * 8L);
         assertThat(fixture.readLog(fixture.getLog())).isEmpty();
+        if (fixture.featureVersion >= FeatureVersion.V2) {
+            fixture.assertDamageStaysInPlace();
+            return;
+        }
         fixture.waitUntil(() -> fixture.damageEventCount == 1);
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.getDiskReport().damagedPartitions()).containsExactly(StoreFixture.PARTITION);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.testkit.SimulatedDisk;
@@ -33,6 +34,7 @@ final class StoreFixture implements StorageListener {
     final StorageSettings settings;
     final Map<PartitionId, LogPosition> reportedPositions = new HashMap<>();
     WalLogStore store;
+    EventLoop loop;
     int damageEventCount;
 
     /** {@link #openStore} raises the store to this version, as a broker does with its first metadata image. */
@@ -44,9 +46,13 @@ final class StoreFixture implements StorageListener {
     static final class ProcessStoppedException extends RuntimeException {}
 
     StoreFixture(long seed, StorageSettings settings) {
+        this(new Simulation(seed), 1, settings);
+    }
+
+    StoreFixture(Simulation simulation, int nodeId, StorageSettings settings) {
         this.settings = settings;
-        simulation = new Simulation(seed);
-        node = simulation.getNode(1);
+        this.simulation = simulation;
+        node = simulation.getNode(nodeId);
         disk = node.getDisk();
     }
 
@@ -72,6 +78,7 @@ final class StoreFixture implements StorageListener {
 
     void openStore() {
         NodeRuntime runtime = node.start();
+        loop = runtime.loop();
         store = awaitResult(callback -> runtime.loop().execute(() -> {
             try {
                 callback.accept(WalLogStore.open(runtime, settings));
@@ -200,10 +207,21 @@ final class StoreFixture implements StorageListener {
         }
     }
 
-    /** Flips a bit in the payload of the frame at {@code address}. */
+    /** Flips two bits, which replay cannot correct, in the payload of the frame at {@code address}. */
     void damageWalFrame(long address) {
         WalFile file = findWalFile(address);
         disk.flipBit(file.getPath(), file.getFilePosition(address + WalFrames.HEADER_BYTES) * 8);
+        disk.flipBit(file.getPath(), file.getFilePosition(address + WalFrames.HEADER_BYTES) * 8 + 1);
+    }
+
+    /** R14: requires that damage was found, and that it changes neither the disk report nor the end of the log. */
+    void assertDamageStaysInPlace() {
+        LogPosition end = getLog().getEndPosition();
+        assertThat(getCount("damage_detections")).isPositive();
+        assertThat(store.getDiskReport().damagedPartitions()).isEmpty();
+        beginIncarnation();
+        assertThat(damageEventCount).isZero();
+        assertThat(getLog().getEndPosition()).isEqualTo(end);
     }
 
     List<String> listFiles(String suffix) {

@@ -123,6 +123,14 @@ public final class SimulatedDisk implements Disk {
                 .toList();
     }
 
+    /** Returns the content of a file, whatever read faults are pending. */
+    public ByteBuffer copyContent(String path) {
+        Inode inode = Objects.requireNonNull(tree.getEntries().get(path), path);
+        ByteBuffer content = ByteBuffer.allocate(inode.getSize());
+        inode.read(content, 0);
+        return content.flip();
+    }
+
     public long getFileSize(String path) {
         return Objects.requireNonNull(tree.getEntries().get(path), path).getSize();
     }

@@ -80,6 +80,8 @@ public final class DeleteRecordsHandler {
         } else if (leader == null) {
             callback.accept(
                     context.leaders().explainRefusal(topic, partition.partitionIndex(), LeaderResolver.NO_EPOCH));
+        } else if (isKnownCommitted(leader, partition.offset())) {
+            commitDeletion(leader, partition.offset(), timeoutMs, result, callback);
         } else {
             EpochCommitWaiter.awaitEpochCommit(
                     context.getLoop(),
@@ -88,13 +90,23 @@ public final class DeleteRecordsHandler {
         }
     }
 
+    /**
+     * A stale high watermark suffices for an offset below it. That matters if every copy of a record is damaged: no follower
+     * can catch up past it, so the epoch may commit only after the record is deleted.
+     */
+    private static boolean isKnownCommitted(PartitionLeader leader, long offset) {
+        return offset >= 0
+                && offset <= leader.getLog().getHighWatermark()
+                && leader.getLog().getEndPosition().epoch() == leader.getEpoch();
+    }
+
     private void commitDeletion(
             PartitionLeader leader,
             long requestedOffset,
             int timeoutMs,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
-        if (!leader.isServing() || !leader.isEpochCommitted()) {
+        if (!leader.isServing() || !(leader.isEpochCommitted() || isKnownCommitted(leader, requestedOffset))) {
             callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
             return;
         }

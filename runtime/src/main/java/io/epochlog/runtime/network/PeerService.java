@@ -11,5 +11,7 @@ public enum PeerService {
     /** Follower to leader. */
     REPLICATION,
     /** The command {@code cluster recover}, in the name of a controller, to any node. */
-    RECOVERY
+    RECOVERY,
+    /** Any replica to any other: copies of damaged ranges. */
+    REPAIR
 }

@@ -15,6 +15,7 @@ import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.server.client.ClientLimits;
 import io.epochlog.storage.AdoptionSettings;
+import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
 import java.util.Collection;
 import java.util.Collections;
@@ -241,6 +242,12 @@ public final class Catalog {
                 "diskReserveBytes",
                 createRange("bytes", 0, 1024 * GIB),
                 "Free space below which writes are refused; capped at an eighth of the disk.");
+        new Section(ScrubSettings.DEFAULTS)
+                .expose(
+                        "storage.scrub.interval.ms",
+                        "intervalMs",
+                        createRange("milliseconds", 1000, 31_536_000_000L),
+                        "How often the broker verifies all its segments. It spreads the reads over this time.");
         new Section(AdoptionSettings.DEFAULTS)
                 .expose(
                         "storage.large.batch.bytes",

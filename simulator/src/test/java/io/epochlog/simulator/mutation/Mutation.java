@@ -62,6 +62,9 @@ enum Mutation {
     R16_PRODUCER_IDS_WITHOUT_GENERATION(Patch.replaceCall(
             "controller.RecoverySnapshot#encodeSnapshot -> getFirstProducerId",
             (code, _) -> code.pop().lconst_0())),
+    R14_DAMAGE_CUTS_LOG(
+            Patch.overrideResult("storage.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
+            Patch.overrideResult("storage.WalPartitionLog#discardDamagedSuffix -> isRangeRepairEnabled", false)),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
             Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
     DEDUPLICATION_BY_SEQUENCE_ALONE(

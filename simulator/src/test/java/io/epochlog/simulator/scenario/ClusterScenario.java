@@ -27,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterScenario extends Scenario {
     final SimulatedCluster cluster;
+    final ReplicaChecker checker;
     private final Map<Integer, Integer> epochLabels = new HashMap<>();
 
     /** Creates one partition per assignment. Broker A must come first in partition 0, and leads its epoch 1. */
     ClusterScenario(int brokerCount, List<List<Integer>> assignments) {
         super(1);
         cluster = new SimulatedCluster(simulation, brokerCount, NodeSettings.FIXED_LEADERS);
-        new ReplicaChecker(cluster).checkAllReplicas();
+        checker = new ReplicaChecker(cluster);
+        checker.checkAllReplicas();
         cluster.startAllNodes();
         assertThat(callController(
                         A,

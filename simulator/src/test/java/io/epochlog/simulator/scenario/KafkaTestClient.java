@@ -18,6 +18,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -181,6 +183,19 @@ final class KafkaTestClient implements ClientConnection {
         return receiveResult(ListOffsetsResponseData.class, response -> {
             var partition = response.topics().getFirst().partitions().getFirst();
             return formatResult(partition.errorCode(), "offset=" + partition.offset());
+        });
+    }
+
+    String deleteRecords(long offset) {
+        var partition = new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(offset);
+        var topic = new DeleteRecordsRequestData.DeleteRecordsTopic()
+                .setName(Scenario.TOPIC_NAME)
+                .setPartitions(List.of(partition));
+        sendRequest(new DeleteRecordsRequestData().setTimeoutMs(5_000).setTopics(List.of(topic)), 2);
+        return receiveResult(DeleteRecordsResponseData.class, response -> {
+            var result =
+                    response.topics().find(Scenario.TOPIC_NAME).partitions().find(0);
+            return formatResult(result.errorCode(), "logStartOffset=" + result.lowWatermark());
         });
     }
 

@@ -129,8 +129,11 @@ class DiskFaultTest {
                     return result.exitCode() == 0;
                 });
             });
+            assertThat(fixture.readMetric(0, "storage_repairs_total")).isPositive();
+            assertThat(control.sumControllerMetric("controller_disk_losses_total"))
+                    .isZero();
             assertThat(cluster.getDirectory().getDataDirectory(0).resolve("quarantine"))
-                    .isNotEmptyDirectory();
+                    .isEmptyDirectory();
             load.verifyHistory();
         }
     }

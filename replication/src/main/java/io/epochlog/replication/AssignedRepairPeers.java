@@ -1,0 +1,88 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.RepairPeers;
+import io.epochlog.storage.RepairSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link RepairPeers} that the metadata assigns to each partition. Confined to the state thread. */
+public final class AssignedRepairPeers implements RepairPeers {
+    /** The requester closes its connection, unless its host fails first. */
+    private static final long MAX_CONNECTION_AGE_MS = 600_000;
+
+    private final NodeRuntime runtime;
+    private final ControllerChannel controller;
+    private final LocalReplicas replicas;
+
+    /** Also starts to answer the other brokers' requests from {@code localSource}. */
+    public AssignedRepairPeers(
+            NodeRuntime runtime, ControllerChannel controller, LocalReplicas replicas, RepairSource localSource) {
+        this.runtime = runtime;
+        this.controller = controller;
+        this.replicas = replicas;
+        runtime.network().listen(PeerService.REPAIR, connection -> {
+            runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, connection::close);
+            return new RepairResponder(connection, localSource);
+        });
+    }
+
+    @Override
+    public @Nullable List<Integer> listLivePeers(PartitionId partitionId) {
+        MetadataImage image = controller.getImage();
+        PartitionState state = image.findPartition(partitionId);
+        if (state == null || !replicas.isServing()) {
+            return null;
+        }
+        return streamPeerIds(state)
+                .filter(brokerId -> isLive(image.findBroker(brokerId)))
+                .sorted(Comparator.comparing(brokerId -> state.findIsrMember(brokerId) == null))
+                .toList();
+    }
+
+    @Override
+    public boolean includesAllPeers(PartitionId partitionId, List<Integer> brokerIds) {
+        PartitionState state = controller.getImage().findPartition(partitionId);
+        return state != null && streamPeerIds(state).allMatch(brokerIds::contains);
+    }
+
+    @Override
+    public @Nullable RepairSource findSource(int brokerId) {
+        BrokerState broker = controller.getImage().findBroker(brokerId);
+        return broker == null
+                ? null
+                : new RemoteRepairSource(runtime, brokerId, broker.profile().peerEndpoint());
+    }
+
+    /**
+     * Only a leader must, because it cannot replicate past the batch; its followers then truncate (R6). After a restart the
+     * high watermark is too low, so the leader needs more evidence that the batch is uncommitted: its epoch has committed,
+     * or a member of the recorded ISR lacks the batch, or an operator has since accepted a loss by forcing an election.
+     */
+    @Override
+    public boolean mustDiscardSuffix(PartitionId partitionId, int batchEpoch, List<Integer> lackingBrokerIds) {
+        PartitionLeader leader = replicas.findLeader(partitionId);
+        PartitionState state = controller.getImage().findPartition(partitionId);
+        return leader != null
+                && state != null
+                && (leader.isEpochCommitted()
+                        || lackingBrokerIds.stream().anyMatch(brokerId -> state.findIsrMember(brokerId) != null)
+                        || (batchEpoch < state.lastForcedEpoch() && !lackingBrokerIds.isEmpty()));
+    }
+
+    private static boolean isLive(@Nullable BrokerState broker) {
+        return broker != null && broker.live();
+    }
+
+    private Stream<Integer> streamPeerIds(PartitionState state) {
+        return state.replicas().stream().filter(brokerId -> brokerId != runtime.nodeId());
+    }
+}

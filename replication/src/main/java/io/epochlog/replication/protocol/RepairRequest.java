@@ -1,0 +1,17 @@
+package io.epochlog.replication.protocol;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.storage.RangeRequest;
+
+/** R14: the only message that a damaged replica sends on a repair connection. One {@link RepairResponse} answers it. */
+public sealed interface RepairRequest {
+    Codec<RepairRequest> CODEC = Codec.deriveFrom(RepairRequest.class);
+
+    @WireTag(70)
+    record ReadRange(RangeRequest request) implements RepairRequest {}
+
+    @WireTag(71)
+    record ReadSnapshot(PartitionId partitionId, long logStartOffset) implements RepairRequest {}
+}

@@ -1,0 +1,19 @@
+package io.epochlog.replication.protocol;
+
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.storage.RangeCopy;
+import io.epochlog.storage.SnapshotCopy;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link RepairRequest}. Both components are null if the replica cannot answer now. */
+public record RepairResponse(
+        @Nullable RangeCopy range, @Nullable SnapshotCopy snapshot) {
+    public static final Codec<RepairResponse> CODEC = Codec.deriveFrom(RepairResponse.class);
+    public static final RepairResponse EMPTY = new RepairResponse(null, null);
+
+    /** A response is sent in parts, because a snapshot can exceed the size limit of a message. */
+    public record Part(ByteBuffer bytes, boolean last) {
+        public static final Codec<Part> CODEC = Codec.deriveFrom(Part.class);
+    }
+}

@@ -1,0 +1,120 @@
+package io.epochlog.simulator;
+
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.testkit.ReadFaults;
+import io.epochlog.testkit.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * R14: flips a bit in a stored batch on every broker at once, often in neighboring batches. Each batch is damaged on one
+ * broker only, so every committed record keeps an intact copy as long as no disk loses data in another way.
+ */
+final class ReplicaDamage {
+    private static final List<FaultKind> CONFLICTING_KINDS =
+            List.of(FaultKind.EMPTIED_DISK, FaultKind.ROLLED_BACK_DISK, FaultKind.BIT_FLIP, FaultKind.FORCED_ELECTION);
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final boolean enabled;
+    private final Set<ByteBuffer> damagedHeaders = new HashSet<>();
+
+    /** A WAL frame survives one flipped bit. */
+    private final Set<Integer> walDamagedBrokerIds = new HashSet<>();
+
+    private record StoredBatch(String path, int position, ByteBuffer header) {
+        long getBaseOffset() {
+            return BatchHeader.getBaseOffset(header, 0);
+        }
+    }
+
+    ReplicaDamage(SimulatedCluster cluster, List<FaultKind> kinds) {
+        this.cluster = cluster;
+        random = cluster.getSimulation().getRandom();
+        enabled = Collections.disjoint(kinds, CONFLICTING_KINDS);
+    }
+
+    void damageAllBrokers() {
+        if (!enabled || cluster.getImage().getFeatureVersion() < FeatureVersion.V2) {
+            return;
+        }
+        long previousOffset = -1;
+        for (SimulatedBroker broker : cluster.getRunningBrokers()) {
+            SimulatedDisk disk =
+                    cluster.getSimulation().getNode(broker.getBrokerId()).getDisk();
+            List<StoredBatch> batches = listIntactBatches(broker, disk);
+            if (batches.isEmpty()) {
+                continue;
+            }
+            long targetOffset = previousOffset;
+            StoredBatch batch = targetOffset >= 0 && random.nextBoolean()
+                    ? Collections.min(
+                            batches,
+                            Comparator.comparingLong(candidate -> Math.abs(candidate.getBaseOffset() - targetOffset)))
+                    : batches.get(random.nextInt(batches.size()));
+            previousOffset = batch.getBaseOffset();
+            damagedHeaders.add(batch.header());
+            if (batch.path().endsWith(".wal")) {
+                walDamagedBrokerIds.add(broker.getBrokerId());
+            }
+            int bitIndex = random.nextInt(BatchHeader.getBatchSize(batch.header(), 0) * Byte.SIZE);
+            disk.flipBit(batch.path(), (long) batch.position() * Byte.SIZE + bitIndex);
+            if (!batch.path().endsWith(".wal") && random.nextBoolean()) {
+                // A checksum can locate one flipped bit, but not two.
+                disk.flipBit(batch.path(), (long) batch.position() * Byte.SIZE + (bitIndex ^ 1));
+            }
+            cluster.getTimeline()
+                    .recordEvent(
+                            null,
+                            "flipped bit=" + bitIndex + " of offset=" + previousOffset + " in " + batch.path()
+                                    + " of broker=" + broker.getBrokerId());
+        }
+    }
+
+    /** Injects read errors that a running broker must not take for damage. */
+    void failNextReads(int nodeId) {
+        if (cluster.findBroker(nodeId) != null) {
+            ReadFaults faults =
+                    cluster.getSimulation().getNode(nodeId).getDisk().getReadFaults();
+            faults.failNextReads(random.nextInt(3));
+            faults.failNextOpens(random.nextInt(10));
+        }
+    }
+
+    /** Returns the committed batches in the broker's files that are damaged on no broker. */
+    private List<StoredBatch> listIntactBatches(SimulatedBroker broker, SimulatedDisk disk) {
+        List<StoredBatch> batches = new ArrayList<>();
+        for (String path : disk.listFiles("")) {
+            boolean eligible = path.endsWith(".segment")
+                    || path.endsWith(".extent")
+                    || (path.endsWith(".wal") && !walDamagedBrokerIds.contains(broker.getBrokerId()));
+            if (!eligible) {
+                continue;
+            }
+            ByteBuffer content = disk.copyContent(path);
+            for (int position = 0; position < content.limit(); position++) {
+                if (BatchHeader.isIntactBatch(content, position)) {
+                    batches.add(new StoredBatch(path, position, content.slice(position, BatchHeader.SIZE_BYTES)));
+                }
+            }
+        }
+        batches.removeIf(batch -> damagedHeaders.contains(batch.header()) || !isCommitted(broker, batch));
+        return batches;
+    }
+
+    /** A file does not say which log a batch belongs to, so the offset must be uncommitted in none of them. */
+    private static boolean isCommitted(SimulatedBroker broker, StoredBatch batch) {
+        return broker.node().getStore().listPartitions().stream()
+                .map(broker::findLog)
+                .noneMatch(log -> log != null
+                        && log.getHighWatermark() <= batch.getBaseOffset()
+                        && batch.getBaseOffset() < log.getLogEndOffset());
+    }
+}

@@ -1,0 +1,207 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.D;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
+import io.epochlog.testkit.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Scenarios of R14 on a whole cluster. */
+final class DamageTest {
+    private static final List<Integer> REPLICA_IDS = List.of(A, B, C);
+
+    private final ClusterScenario scenario = new ClusterScenario(4, List.of(REPLICA_IDS));
+
+    @Test
+    void rebuildsFourthReplicaFromThreeDamagedOnes() {
+        commitBatches(6);
+        restartWithEmptyCaches(REPLICA_IDS);
+        REPLICA_IDS.forEach(brokerId -> flipBit(brokerId, Scenario.PARTITION_ID, 1 + brokerId));
+        List<BrokerIncarnation> incarnations = listIncarnations();
+        scenario.callController(A, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, C, D)));
+        scenario.waitUntil(() -> scenario.listIsr().contains(D));
+        awaitIdenticalLogs(6, List.of(A, B, C, D));
+        assertThat(listIncarnations()).isEqualTo(incarnations);
+    }
+
+    @Test
+    void consumerGetsRetriableErrorUntilLeaderHasRepairedFromFollower() {
+        commitBatches(6);
+        restartWithEmptyCaches(REPLICA_IDS);
+        PartitionState state = scenario.getState();
+        KafkaTestClient client = scenario.connectClient(scenario.getLeaderId());
+
+        flipBit(scenario.getLeaderId(), Scenario.PARTITION_ID, 0);
+        assertThat(client.fetchRecords(0, -1)).isEqualTo("KAFKA_STORAGE_ERROR");
+        scenario.runForMs(500);
+        assertThat(client.fetchRecords(0, -1)).startsWith("offsets=[0, 1, 2");
+        assertThat(scenario.getState()).isEqualTo(state);
+    }
+
+    @Test
+    void repairsAllReplicasAboveTheirHighWatermarks() {
+        commitBatches(1);
+        scenario.getNode(C).kill();
+        commitBatches(1);
+        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        scenario.simulation.getNetwork().blockLink(B, A);
+        IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
+        scenario.runForMs(100);
+        stopControllers();
+        scenario.simulation.getNetwork().resetConnections(A, B);
+        checkpointAndRestart(List.of(A, B));
+        assertThat(Stream.of(A, B).map(scenario::getHighWatermark)).allMatch(offset -> offset <= 2);
+        // C needs these batches before any epoch can commit without the other of A and B.
+        flipBit(A, Scenario.PARTITION_ID, 3);
+        flipBit(B, Scenario.PARTITION_ID, 4);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        List.of(A, B).forEach(brokerId -> assertThat(isReadable(brokerId)).isFalse());
+        scenario.cluster.startAllNodes();
+        awaitIdenticalLogs(6, REPLICA_IDS);
+        assertThat(scenario.cluster.getCount("controller_disk_losses_total")).isZero();
+    }
+
+    @Test
+    void leaderDiscardsDamagedBatchThatNoFollowerReceived() {
+        commitBatches(2);
+        stopControllers();
+        scenario.partitionNode(A, List.of(B, C));
+        IntStream.range(0, 3).forEach(_ -> scenario.sendRecords(A, 1));
+        scenario.runForMs(100);
+        checkpointAndRestart(REPLICA_IDS);
+        flipBit(A, Scenario.PARTITION_ID, 3);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.cluster.startAllNodes();
+        awaitIdenticalLogs(3, REPLICA_IDS);
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isNotEmpty();
+    }
+
+    @Test
+    void deletingRecordWithoutAnyCopyLetsReplicasRebuild() {
+        commitBatches(6);
+        restartWithEmptyCaches(REPLICA_IDS);
+        flipBit(A, Scenario.PARTITION_ID, 2);
+        for (int brokerId : List.of(B, C)) {
+            scenario.getNode(brokerId).kill();
+            scenario.getNode(brokerId).getDisk().wipe();
+        }
+        scenario.startBrokers(B, C);
+        scenario.runForMs(10_000);
+        assertThat(REPLICA_IDS)
+                .map(brokerId -> scenario.getLog(brokerId).getLogEndOffset())
+                .containsExactly(6L, 2L, 2L);
+        assertThat(scenario.connectClient(A).fetchRecords(2, -1)).isEqualTo("KAFKA_STORAGE_ERROR");
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 3);
+        assertThat(scenario.connectClient(A).deleteRecords(3)).isEqualTo("logStartOffset=3");
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        awaitIdenticalLogs(3, REPLICA_IDS);
+    }
+
+    @Test
+    void coordinatorLoadsOffsetsFromDamagedReplicas() {
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+        for (int offset = 1; offset <= 3; offset++) {
+            scenario.connectClient(scenario.connectClient(A).findCoordinatorId())
+                    .commitGroupOffset(offset);
+        }
+        Topic topic = scenario.getImage().getTopics().stream()
+                .filter(Topic::isInternal)
+                .findFirst()
+                .orElseThrow();
+        stopControllers();
+        checkpointAndRestart(scenario.cluster.getBrokerIds());
+        List<Integer> brokerIds = topic.partitions().get(0).replicas();
+        brokerIds.forEach(
+                brokerId -> flipBit(brokerId, new PartitionId(topic.id(), 0), 1 + brokerIds.indexOf(brokerId)));
+        scenario.cluster.startAllNodes();
+        scenario.runForMs(2_000);
+        assertThat(scenario.connectClient(scenario.connectClient(A).findCoordinatorId())
+                        .fetchGroupOffset())
+                .isEqualTo("offset=3");
+        assertThat(scenario.cluster.getCount("storage_repairs_total")).isPositive();
+    }
+
+    private void commitBatches(int batchCount) {
+        IntStream.range(0, batchCount).forEach(_ -> scenario.commitRecords(A, 1));
+    }
+
+    private void stopControllers() {
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                nodeId -> scenario.getNode(nodeId).kill());
+    }
+
+    private void restartWithEmptyCaches(List<Integer> brokerIds) {
+        checkpointAndRestart(brokerIds);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    /** The first start checkpoints what it has replayed. */
+    private void checkpointAndRestart(List<Integer> brokerIds) {
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            brokerIds.forEach(brokerId -> scenario.getNode(brokerId).kill());
+            brokerIds.forEach(scenario.cluster::startNode);
+            scenario.runForMs(800);
+        }
+    }
+
+    private List<BrokerIncarnation> listIncarnations() {
+        return REPLICA_IDS.stream()
+                .map(brokerId -> Objects.requireNonNull(scenario.getImage().findBroker(brokerId))
+                        .identity())
+                .toList();
+    }
+
+    private void flipBit(int brokerId, PartitionId partitionId, int offset) {
+        SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+        for (String path : disk.listFiles("logs")) {
+            ByteBuffer content = disk.copyContent(path);
+            for (int position = 0; path.contains(partitionId.toString()) && position < content.limit(); position++) {
+                if (BatchHeader.isIntactBatch(content, position)
+                        && BatchHeader.getBaseOffset(content, position) == offset) {
+                    disk.flipBit(path, (position + BatchHeader.SIZE_BYTES) * 8L);
+                    return;
+                }
+            }
+        }
+        throw new AssertionError("brokerId=" + brokerId + " has no segment with offset=" + offset);
+    }
+
+    private boolean isReadable(int brokerId) {
+        PartitionLog log = scenario.getLog(brokerId);
+        List<ReadResult> results = new ArrayList<>();
+        for (long offset = log.getLogStartOffset(); offset < log.getLogEndOffset(); offset++) {
+            log.read(offset, log.getLogEndOffset(), 1, ReadPriority.CONSUMER, results::add);
+        }
+        scenario.runForMs(500);
+        return results.stream().allMatch(ReadResult.Batches.class::isInstance);
+    }
+
+    private void awaitIdenticalLogs(int batchCount, List<Integer> brokerIds) {
+        for (int brokerId : brokerIds) {
+            assertThat(isReadable(brokerId) || isReadable(brokerId)).isTrue();
+            assertThat(scenario.readBatches(brokerId))
+                    .hasSize(batchCount)
+                    .isEqualTo(scenario.readBatches(brokerIds.getFirst()));
+        }
+    }
+}

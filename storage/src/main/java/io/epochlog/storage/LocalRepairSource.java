@@ -1,0 +1,105 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what is intact of this store's logs, for its own repairs and those of other replicas. State thread only. */
+record LocalRepairSource(StoreContext context, StoreJournal journal) implements RepairSource {
+    @Override
+    public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
+        LogState log = journal.getState().findLog(request.partitionId());
+        long startOffset = request.range().startOffset();
+        long requestedEndOffset = request.range().endOffset();
+        if (log == null || !holdsSameBatch(log, request)) {
+            deliverResult(new RangeCopy(false, requestedEndOffset, List.of()), callback);
+            return;
+        }
+        long epochEndOffset = log.getHistory()
+                .findEpochEnd(request.epoch(), log.getLogEndOffset())
+                .offset();
+        long endOffset = Math.min(
+                Math.min(requestedEndOffset, epochEndOffset),
+                request.committed() ? log.getHighWatermark() : Long.MAX_VALUE);
+        StoredLog storedLog = log.getStoredLog();
+        if (startOffset >= endOffset || startOffset < storedLog.start().offset()) {
+            long examinedEndOffset = startOffset >= endOffset
+                    ? requestedEndOffset
+                    : storedLog.start().offset();
+            deliverResult(new RangeCopy(true, examinedEndOffset, List.of()), callback);
+            return;
+        }
+        ByteBuffer cached =
+                log.readCached(journal.getCache().getView(), startOffset, endOffset, SegmentInspector.READ_BYTES);
+        if (cached != null) {
+            long cachedEndOffset = BatchHeader.findEndOffset(cached);
+            List<AppendTime> appendTimes = log.getCachedBatches().listAppendTimes(startOffset, cachedEndOffset);
+            deliverResult(
+                    new RangeCopy(true, cachedEndOffset, BatchCopy.splitVerifiedBatches(cached, appendTimes)),
+                    callback);
+        } else {
+            readStoredRange(log, new OffsetRange(startOffset, endOffset), callback);
+        }
+    }
+
+    @Override
+    public void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
+        LogState log = journal.getState().findLog(partitionId);
+        if (log == null || log.getLogEndOffset() < logStartOffset) {
+            deliverResult(SnapshotCopy.LOST, callback);
+            return;
+        }
+        if (logStartOffset < log.getStoredLog().start().offset() || logStartOffset > log.getHighWatermark()) {
+            deliverResult(SnapshotCopy.UNAVAILABLE, callback);
+            return;
+        }
+        long generation = log.getGeneration();
+        context.readInBackground(
+                partitionId,
+                ReadPriority.REBUILD,
+                new SnapshotCapture(log, logStartOffset)::createSnapshot,
+                snapshot ->
+                        callback.accept(generation == log.getGeneration() ? new SnapshotCopy(snapshot, false) : null),
+                damage -> {
+                    journal.getRepairs().recordDamage(log, damage);
+                    OffsetRange range = damage.getRange();
+                    // Batches from the log start on can still be repaired.
+                    callback.accept(
+                            range == null || range.endOffset() <= logStartOffset
+                                    ? SnapshotCopy.LOST
+                                    : SnapshotCopy.UNAVAILABLE);
+                },
+                () -> callback.accept(null));
+    }
+
+    private static boolean holdsSameBatch(LogState log, RangeRequest request) {
+        long offset = request.range().startOffset();
+        return offset < log.getLogEndOffset() && log.getHistory().findEpochAt(offset) == request.epoch();
+    }
+
+    private void readStoredRange(LogState log, OffsetRange range, Consumer<@Nullable RangeCopy> callback) {
+        long generation = log.getGeneration();
+        Segment segment =
+                log.getStoredLog().listSegmentsFrom(range.startOffset()).getFirst();
+        context.readInBackground(
+                log.getPartitionId(),
+                ReadPriority.REBUILD,
+                reader -> new SegmentSalvage(reader, log.getPartitionId(), segment, range).readBatches(),
+                result -> {
+                    if (generation != log.getGeneration()) {
+                        callback.accept(null);
+                        return;
+                    }
+                    result.damage().forEach(damage -> journal.getRepairs().recordDamage(log, damage));
+                    callback.accept(result.copy());
+                },
+                _ -> callback.accept(null),
+                () -> callback.accept(null));
+    }
+
+    private <T> void deliverResult(T result, Consumer<? super T> callback) {
+        context.loop().execute(() -> callback.accept(result));
+    }
+}

@@ -1,0 +1,133 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R14: one attempt to repair a log. It verifies each marked range again, fetches the damaged parts, and hands the result to
+ * its caller. It changes no file. A truncation or deletion of the log cancels it. Confined to the state thread.
+ */
+final class LogRepair {
+    /** Bounds the heap of an attempt. A larger range takes several, each of which becomes one segment. */
+    static final int MAX_FETCHED_BYTES = 16 << 20;
+
+    private final RepairContext context;
+    private final LogState log;
+    private final LogDamage damage;
+    private final List<Integer> brokerIds;
+    private final long generation;
+    private final Consumer<@Nullable LogReplacement> callback;
+    private final List<BatchCopy> batches = new ArrayList<>();
+    private long fetchedBytes;
+    private long nextOffset;
+
+    /** {@code callback} gets null if there is nothing to replace. */
+    LogRepair(
+            RepairContext context,
+            LogState log,
+            LogDamage damage,
+            List<Integer> brokerIds,
+            Consumer<@Nullable LogReplacement> callback) {
+        this.context = context;
+        this.log = log;
+        this.damage = damage;
+        this.brokerIds = brokerIds;
+        this.callback = callback;
+        generation = log.getGeneration();
+    }
+
+    void repairNextRange() {
+        if (isCanceled()) {
+            callback.accept(null);
+            return;
+        }
+        trimMarks();
+        OffsetRange range = damage.ranges.findRangeFrom(nextOffset);
+        if (range != null && fetchedBytes < MAX_FETCHED_BYTES) {
+            verifyRange(range.startOffset());
+        } else if (damage.prefixDamaged) {
+            new PrefixFetch(context, log, damage, brokerIds, this::completeRepair).start();
+        } else {
+            completeRepair(null);
+        }
+    }
+
+    private boolean isCanceled() {
+        return generation != log.getGeneration();
+    }
+
+    /** Batches below the log start matter only for the producer state, and other replicas may have deleted them. */
+    private void trimMarks() {
+        OffsetRange firstRange =
+                damage.ranges.findRangeFrom(log.getStoredLog().start().offset());
+        damage.prefixDamaged |= firstRange != null && firstRange.startOffset() < log.getLogStartOffset();
+        damage.ranges.removeRange(Long.MIN_VALUE, log.getLogStartOffset());
+        damage.ranges.removeRange(log.getStoredLog().getEndOffset(), Long.MAX_VALUE);
+    }
+
+    private void verifyRange(long offset) {
+        Segment segment = log.getStoredLog().listSegmentsFrom(offset).getFirst();
+        context.store()
+                .readInBackground(
+                        log.getPartitionId(),
+                        ReadPriority.REBUILD,
+                        reader -> new SegmentInspector(reader, log.getPartitionId(), segment).verifyChunks(offset),
+                        intact -> {
+                            if (!isCanceled()) {
+                                damage.ranges.removeRange(offset, intact.endOffset());
+                            }
+                            nextOffset = intact.endOffset();
+                            repairNextRange();
+                        },
+                        finding -> fetchRange(Objects.requireNonNull(finding.getRange())),
+                        null);
+    }
+
+    private void fetchRange(OffsetRange damagedRange) {
+        long startOffset = Math.max(Math.max(damagedRange.startOffset(), nextOffset), log.getLogStartOffset());
+        if (isCanceled() || startOffset >= damagedRange.endOffset()) {
+            repairNextRange();
+            return;
+        }
+        damage.ranges.addRange(Math.max(damagedRange.startOffset(), nextOffset), damagedRange.endOffset());
+        int epoch = log.getHistory().findEpochAt(startOffset);
+        boolean committed = startOffset < log.getHighWatermark();
+        long epochEndOffset =
+                log.getHistory().findEpochEnd(epoch, log.getLogEndOffset()).offset();
+        long endOffset = Math.min(
+                Math.min(damagedRange.endOffset(), epochEndOffset),
+                committed ? log.getHighWatermark() : Long.MAX_VALUE);
+        RangeRequest request =
+                new RangeRequest(log.getPartitionId(), new OffsetRange(startOffset, endOffset), epoch, committed);
+        new RangeFetch(context.peers(), brokerIds, request, result -> handleFetch(request, result))
+                .start(context.localSource());
+    }
+
+    private void handleFetch(RangeRequest request, RangeFetch.Result result) {
+        batches.addAll(result.batches());
+        result.batches().forEach(batch -> fetchedBytes += batch.bytes().limit());
+        nextOffset = result.endOffset();
+        // Once the batches before a lost one are replaced, the next attempt's request starts at the lost one.
+        if (!isCanceled()
+                && result.firstLostOffset() == request.range().startOffset()
+                && result.firstLostOffset() >= log.getHighWatermark()
+                && !context.journal().getState().isDamaged(log.getPartitionId())
+                && context.peers()
+                        .mustDiscardSuffix(log.getPartitionId(), request.epoch(), result.lackingBrokerIds())) {
+            damage.discardedBatch = new LogPosition(request.epoch(), result.firstLostOffset());
+            context.journal()
+                    .reportLostSuffix(
+                            log, "no replica has the uncommitted batch at offset=" + result.firstLostOffset());
+        }
+        repairNextRange();
+    }
+
+    private void completeRepair(@Nullable LogSnapshot prefix) {
+        boolean hasResult = !isCanceled() && (prefix != null || !batches.isEmpty());
+        callback.accept(hasResult ? LogReplacement.createFrom(batches, prefix) : null);
+    }
+}

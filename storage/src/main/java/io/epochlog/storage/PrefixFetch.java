@@ -1,0 +1,110 @@
+package io.epochlog.storage;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains a log's producer state as of its log start, which no retained batch can restore: from the local files, else from
+ * another replica, and if every replica has lost it, from what is left of the local files. Confined to the state thread.
+ */
+final class PrefixFetch {
+    private static final Logger LOG = LoggerFactory.getLogger(PrefixFetch.class);
+
+    /** A replica that can correct its snapshot does so in its first repair, and the others then copy that one. */
+    private static final int ATTEMPTS_BEFORE_OMISSION = 6;
+
+    private final RepairContext context;
+    private final LogState log;
+    private final LogDamage damage;
+    private final Iterator<Integer> remainingBrokerIds;
+    private final Consumer<@Nullable LogSnapshot> callback;
+    private final long logStartOffset;
+    private final List<Integer> lostBrokerIds = new ArrayList<>();
+    private boolean lostLocally;
+
+    PrefixFetch(
+            RepairContext context,
+            LogState log,
+            LogDamage damage,
+            List<Integer> brokerIds,
+            Consumer<@Nullable LogSnapshot> callback) {
+        this.context = context;
+        this.log = log;
+        this.damage = damage;
+        this.callback = callback;
+        remainingBrokerIds = brokerIds.iterator();
+        logStartOffset = log.getLogStartOffset();
+    }
+
+    void start() {
+        context.localSource().readSnapshot(log.getPartitionId(), logStartOffset, copy -> {
+            lostLocally = copy != null && copy.lost();
+            handleCopy(copy);
+        });
+    }
+
+    private void handleCopy(@Nullable SnapshotCopy copy) {
+        LogSnapshot snapshot = copy == null ? null : copy.snapshot();
+        if (snapshot != null && matchesLog(snapshot)) {
+            callback.accept(snapshot);
+        } else if (remainingBrokerIds.hasNext()) {
+            requestCopy(remainingBrokerIds.next());
+        } else if (lostLocally && context.peers().includesAllPeers(log.getPartitionId(), lostBrokerIds)) {
+            salvageLocalState(++damage.lostPrefixCount > ATTEMPTS_BEFORE_OMISSION);
+        } else {
+            damage.lostPrefixCount = 0;
+            callback.accept(null);
+        }
+    }
+
+    private void requestCopy(int brokerId) {
+        RepairSource source = context.peers().findSource(brokerId);
+        if (source == null) {
+            handleCopy(null);
+            return;
+        }
+        source.readSnapshot(log.getPartitionId(), logStartOffset, copy -> {
+            if (copy != null && copy.lost()) {
+                lostBrokerIds.add(brokerId);
+            }
+            handleCopy(copy);
+        });
+    }
+
+    /** Equal histories below an offset imply equal batches below it, and so equal producer state. */
+    private boolean matchesLog(LogSnapshot snapshot) {
+        return snapshot.offset() <= logStartOffset
+                && snapshot.offset() >= log.getStoredLog().start().offset()
+                && snapshot.isWellFormed()
+                && snapshot.history()
+                        .equals(log.getHistory().getEntries().stream()
+                                .filter(entry -> entry.startOffset() < snapshot.offset())
+                                .toList());
+    }
+
+    private void salvageLocalState(boolean omitsLostEntries) {
+        ProducerStateSalvage salvage = new ProducerStateSalvage(log, omitsLostEntries);
+        context.store()
+                .readInBackground(
+                        log.getPartitionId(),
+                        ReadPriority.REBUILD,
+                        salvage::createSnapshot,
+                        snapshot -> {
+                            if (omitsLostEntries) {
+                                LOG.error(
+                                        "Every replica of partition={} has lost producer state below offset={}. A producer whose last batch is below it counts as new.",
+                                        log.getPartitionId(),
+                                        snapshot.offset());
+                                context.store().metrics().producerStateLosses.increment();
+                            }
+                            callback.accept(snapshot);
+                        },
+                        _ -> callback.accept(null),
+                        null);
+    }
+}

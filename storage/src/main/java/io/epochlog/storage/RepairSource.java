@@ -1,0 +1,16 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica as a source of repairs (R14). Confined to the state thread. Every callback runs exactly once, never inside the
+ * call, and gets null if the replica did not answer.
+ */
+public interface RepairSource {
+    void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback);
+
+    /** Reads the state as of the requester's {@code logStartOffset}. */
+    void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback);
+}

@@ -1,0 +1,118 @@
+package io.epochlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage in WAL frames that no checkpoint has copied yet. */
+class WalSalvageTest {
+    private static ReplicatedStores createStores(long seed) {
+        ReplicatedStores replicas = new ReplicatedStores(seed, 3, StorageSettings.TINY);
+        replicas.stores.forEach(StoreFixture::forceCheckpoint);
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            replicas.commitEpoch(epoch, 3L * epoch, 40);
+        }
+        return replicas;
+    }
+
+    @Test
+    void flippedBitAnywhereInDifferentFramesOfAllReplicasLosesNothing() throws IOException {
+        ReplicatedStores sample = createStores(0);
+        int frameBytes = sample.findBatch(0, 2, ".wal").position() % Disk.BLOCK_SIZE
+                + sample.batches.get(2).limit();
+        for (int byteIndex = 0; byteIndex < frameBytes; byteIndex++) {
+            ReplicatedStores replicas = createStores(byteIndex);
+            for (int index = 0; index < 3; index++) {
+                ReplicatedStores.Location location = replicas.findBatch(index, 3 * index, ".wal");
+                long position = (location.position() & -Disk.BLOCK_SIZE) + (long) byteIndex;
+                replicas.getStore(index).disk.flipBit(location.path(), position * 8 + byteIndex % 8);
+            }
+            replicas.restartAll();
+            replicas.awaitIntactLogs();
+        }
+    }
+
+    @Test
+    void overwrittenValuesInDifferentBatchesOfAllReplicasLoseNothing() throws IOException {
+        ReplicatedStores replicas = createStores(1);
+        for (int index = 0; index < 3; index++) {
+            overwriteBatch(replicas, index, 1 + index, 70, 30);
+        }
+        replicas.restartAll();
+        replicas.awaitIntactLogs();
+    }
+
+    @Test
+    void survivesCrashAtEveryFileOperationOfSalvage() throws IOException {
+        boolean crashed = true;
+        for (int operationCount = 0; crashed; operationCount++) {
+            ReplicatedStores replicas = createStores(operationCount);
+            StoreFixture fixture = replicas.getStore(0);
+            overwriteBatch(replicas, 0, 1, 70, 30);
+            fixture.node.kill();
+            fixture.disk.crashAfterOperations(operationCount);
+            try {
+                fixture.openStore();
+                crashed = false;
+                assertThat(operationCount).isGreaterThan(5);
+            } catch (StoreFixture.ProcessStoppedException e) {
+                crashed = true;
+            }
+            replicas.restartAll();
+            replicas.awaitIntactLog(0);
+        }
+    }
+
+    @ParameterizedTest(name = "position={0}")
+    @ValueSource(ints = {0, 23, 106})
+    void damageThatChangesOffsetsIsStillReported(int position) throws IOException {
+        ReplicatedStores replicas = createStores(1);
+        overwriteBatch(replicas, 0, 1, position, 4);
+        replicas.restartAll();
+        assertThat(replicas.getStore(0).store.getDiskReport().allPartitionsDamaged())
+                .isTrue();
+    }
+
+    @Test
+    void overwrittenValueInLastFrameIsTornWrite() throws IOException {
+        ReplicatedStores replicas = createStores(1);
+        overwriteBatch(replicas, 0, 7, 70, 30);
+        replicas.restartAll();
+        assertThat(replicas.getStore(0).getLog().getLogEndOffset()).isEqualTo(6);
+    }
+
+    @Test
+    void correctedBatchIsNotServedUntilAnotherReplicaConfirmsIt() throws IOException {
+        ReplicatedStores replicas = createStores(1);
+        for (int index = 0; index < 3; index++) {
+            ReplicatedStores.Location location = replicas.findBatch(index, 1, ".wal");
+            replicas.getStore(index).disk.flipBit(location.path(), (location.position() + 80L) * 8 + index);
+        }
+        replicas.unreachableIndexes.addAll(List.of(0, 1, 2));
+        replicas.restartAll();
+        StoreFixture fixture = replicas.getStore(0);
+        fixture.simulation.runForMs(10_000);
+        assertThat(fixture.readFrom(fixture.getLog(), 1)).isEqualTo(ReadResult.Failure.DAMAGED);
+        replicas.unreachableIndexes.clear();
+        replicas.awaitIntactLogs();
+    }
+
+    private static void overwriteBatch(ReplicatedStores replicas, int index, int offset, int position, int length)
+            throws IOException {
+        ReplicatedStores.Location location = replicas.findBatch(index, offset, ".wal");
+        byte[] bytes = new byte[length];
+        new Random(index).nextBytes(bytes);
+        try (DiskFile file = replicas.getStore(index).disk.open(location.path())) {
+            file.write(ByteBuffer.wrap(bytes), (long) location.position() + position);
+            file.sync();
+        }
+    }
+}
