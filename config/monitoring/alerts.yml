@@ -139,6 +139,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A producer reuses sequences and can lose records. The log of {{ $labels.instance }} names it; sarama needs 1.62.0.'
+      - alert: EpochlogUnknownCommittedEpoch
+        expr: increase(epochlog_kafka_unknown_committed_epochs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'A group cannot resume from a leader epoch that its partition has not reached. The log of {{ $labels.instance }} names the group.'
       - alert: EpochlogGroupBehind
         expr: |-
           sum by (job, group, topic) (clamp_min(

@@ -51,7 +51,7 @@ final class GroupThread {
         runtime.metrics()
                 .registerGaugeFamily(new GaugeFamily(
                         "group_committed_offset",
-                        "The offsets of the groups that this broker coordinates.",
+                        "The offsets of the groups that this broker coordinates, without offset gaps.",
                         List.of("group", "topic", "partition"),
                         loop,
                         sink -> shards.forEach(shard -> shard.collectOffsets(sink))));

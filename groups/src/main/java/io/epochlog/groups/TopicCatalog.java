@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -102,7 +103,13 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? -1 : state.getFinalReplicas().getFirst();
     }
 
-    private static UUID toUuid(Uuid topicId) {
+    OffsetGaps getGaps(String topicName, int partitionIndex) {
+ Topic topic = image.findTopic(topicName);
+ PartitionState state = topic == null ? null : image.findPartition(new PartitionId(topic.id(), partitionIndex));
+ return state == null ? OffsetGaps.NONE : state.getGaps();
+}
+
+private static UUID toUuid(Uuid topicId) {
         return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
     }
 

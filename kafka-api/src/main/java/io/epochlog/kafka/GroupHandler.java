@@ -1,5 +1,7 @@
 package io.epochlog.kafka;
 
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import io.epochlog.groups.GroupService;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.session.BrokerContext;
@@ -60,6 +62,9 @@ final class GroupHandler implements RequestDecoder {
                 ClientInformation.EMPTY,
                 false);
         groups.handleRequest(
-                context, request, AccessGate.createTopicFilter(broker, exchange.getSession()), exchange::sendResponse);
+                context, request, AccessGate.createTopicFilter(broker, exchange.getSession()), response -> {
+ if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) { new CommittedEpochCheck(broker).checkResponse(fetch, offsets); }
+ exchange.sendResponse(response);
+});
     }
 }
