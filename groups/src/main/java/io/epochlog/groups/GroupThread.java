@@ -75,12 +75,17 @@ final class GroupThread {
 
     /** Runs {@code task} on the group thread, where it sees the topics of the current image. */
     void postTask(Runnable task) {
+        postImage();
+        inbox.execute(task);
+    }
+
+    /** Passes the current image to the group thread, if it has changed. */
+    void postImage() {
         MetadataImage image = controller.getImage();
         if (image.getIndex() != postedImage.getIndex()) {
             postedImage = image;
             inbox.execute(() -> updateTopics(new TopicCatalog(image)));
         }
-        inbox.execute(task);
     }
 
     /** Call on the state thread. See {@link ControllerChannel#awaitStableMetadata}. */

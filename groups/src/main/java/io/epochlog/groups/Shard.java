@@ -167,7 +167,10 @@ final class Shard {
         offsets.streamTopics().forEach(topic -> {
             if (!sink.trySkipSamples(topic.getOffsetCount())) {
                 for (CommittedOffset entry : topic.listOffsets()) {
-                    sink.addSample(getTopics().getGaps(topic.getTopicName(), entry.partitionIndex()).countRecordsBelow(entry.offset()),
+                    sink.addSample(
+                            getTopics()
+                                    .getGaps(topic.getTopicName(), entry.partitionIndex())
+                                    .countRecordsBelow(entry.offset()),
                             topic.getGroupId(),
                             topic.getTopicName(),
                             Integer.toString(entry.partitionIndex()));

@@ -1,6 +1,7 @@
 package io.epochlog.groups;
 
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -58,6 +59,13 @@ final class ShardRouter {
                 && topic.partitions().stream()
                         .anyMatch(state -> state.replicas().contains(runtime.nodeId()))) {
             getOrStartThread();
+        }
+        if (thread != null
+                && update.records().stream()
+                        .anyMatch(record -> record instanceof MetadataRecord.PutPartition put
+                                && !put.state().offsetGaps().isEmpty())) {
+            // The committed offset gauge subtracts the gaps, also while no request arrives.
+            thread.postImage();
         }
     }
 

@@ -1,7 +1,7 @@
 package io.epochlog.groups;
 
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -104,12 +104,12 @@ final class TopicCatalog implements CoordinatorMetadataImage {
     }
 
     OffsetGaps getGaps(String topicName, int partitionIndex) {
- Topic topic = image.findTopic(topicName);
- PartitionState state = topic == null ? null : image.findPartition(new PartitionId(topic.id(), partitionIndex));
- return state == null ? OffsetGaps.NONE : state.getGaps();
-}
+        Topic topic = image.findTopic(topicName);
+        PartitionState state = topic == null ? null : image.findPartition(new PartitionId(topic.id(), partitionIndex));
+        return state == null ? OffsetGaps.NONE : state.getGaps();
+    }
 
-private static UUID toUuid(Uuid topicId) {
+    private static UUID toUuid(Uuid topicId) {
         return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
     }
 

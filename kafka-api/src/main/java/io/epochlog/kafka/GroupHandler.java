@@ -1,7 +1,5 @@
 package io.epochlog.kafka;
 
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
 import io.epochlog.groups.GroupService;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.session.BrokerContext;
@@ -11,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
@@ -63,8 +63,11 @@ final class GroupHandler implements RequestDecoder {
                 false);
         groups.handleRequest(
                 context, request, AccessGate.createTopicFilter(broker, exchange.getSession()), response -> {
- if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) { new CommittedEpochCheck(broker).checkResponse(fetch, offsets); }
- exchange.sendResponse(response);
-});
+                    if (request instanceof OffsetFetchRequestData fetch
+                            && response instanceof OffsetFetchResponseData offsets) {
+                        new CommittedEpochCheck(broker).checkResponse(fetch, offsets);
+                    }
+                    exchange.sendResponse(response);
+                });
     }
 }

@@ -4,7 +4,6 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -129,32 +128,9 @@ public final class StoreInspector {
         });
     }
 
-    /** Returns the sorted names of the quarantine files. Those that end in {@code .batches} can be visited. */
+    /** Returns the sorted names of the quarantine files. {@link QuarantineReader} reads them. */
     public List<String> listQuarantineFiles() throws IOException {
         return disk.listDirectory(DataDirectory.QUARANTINE);
-    }
-
-    /** Passes each batch of a {@code .batches} quarantine file, until {@code visitor} returns false. Closes {@code file}. */
-    public static void visitQuarantinedBatches(DiskFile file, String fileName, Predicate<ByteBuffer> visitor)
-            throws IOException {
-        try (file) {
-            ByteBuffer header = readExactly(file, fileName, 0, QuarantineWriter.HEADER_BYTES);
-            if (header.getInt() != QuarantineWriter.MAGIC) {
-                throw new IOException("file=" + fileName + " is not a quarantine file of batches");
-            }
-            int formatVersion = header.getInt();
-            if (formatVersion != FileIo.FORMAT_VERSION) {
-                throw new IOException("file=" + fileName + " " + FileIo.describeUnknownVersion(formatVersion));
-            }
-            for (long position = QuarantineWriter.HEADER_BYTES; position < file.getSize(); ) {
-                int sizeBytes =
-                        BatchHeader.getBatchSize(readExactly(file, fileName, position, BatchHeader.SIZE_BYTES), 0);
-                if (!visitor.test(readExactly(file, fileName, position, Math.max(sizeBytes, BatchHeader.SIZE_BYTES)))) {
-                    return;
-                }
-                position += Math.max(sizeBytes, BatchHeader.SIZE_BYTES);
-            }
-        }
     }
 
     private ByteBuffer readBatches(LogState log, long offset) throws IOException {
@@ -167,16 +143,6 @@ public final class StoreInspector {
         } catch (DamagedDataException e) {
             throw new IOException("cannot read offset=" + offset + ": " + e.getMessage(), e);
         }
-    }
-
-    private static ByteBuffer readExactly(DiskFile file, String fileName, long position, int length)
-            throws IOException {
-        if (position + length > file.getSize()) {
-            throw new IOException("file=" + fileName + " ends inside the value at position=" + position);
-        }
-        ByteBuffer content = ByteBuffer.allocate(length);
-        file.read(content, position);
-        return content.flip();
     }
 
     private static WalRecord describeEntry(WalEntry entry) {

@@ -207,8 +207,7 @@ class CrashPointTest {
             StoreInspector inspector = StoreInspector.open(fixture.disk, fixture.settings);
             List<ByteBuffer> saved = new ArrayList<>();
             String name = inspector.listQuarantineFiles().getFirst();
-            StoreInspector.visitQuarantinedBatches(
-                    fixture.disk.open(DataDirectory.QUARANTINE + "/" + name), name, saved::add);
+            saved.addAll(QuarantineReader.readAllBatches(fixture.disk, DataDirectory.QUARANTINE + "/" + name));
             return saved;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

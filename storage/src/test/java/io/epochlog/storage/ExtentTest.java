@@ -253,8 +253,7 @@ class ExtentTest {
         List<ByteBuffer> saved = new ArrayList<>();
         for (String name : inspector.listQuarantineFiles()) {
             if (name.endsWith(QuarantineWriter.BATCH_FILE_SUFFIX)) {
-                StoreInspector.visitQuarantinedBatches(
-                        fixture.disk.open(DataDirectory.QUARANTINE + "/" + name), name, saved::add);
+                saved.addAll(QuarantineReader.readAllBatches(fixture.disk, DataDirectory.QUARANTINE + "/" + name));
             }
         }
         return saved;

@@ -136,6 +136,7 @@ final class PartitionQuarantine {
                 BatchHeader.getRecordCount(batch, 0),
                 file,
                 0,
+                BatchHeader.getProducerId(batch, 0),
                 RecordIdentity.deriveRestoreProducerId(batch),
                 RecordIdentity.listIdentities(RemovedBatch.decodeBatch(batch)));
     }

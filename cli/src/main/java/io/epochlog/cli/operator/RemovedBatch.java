@@ -18,6 +18,7 @@ record RemovedBatch(
         int recordCount,
         QuarantineFile file,
         long divergenceOffset,
+        long producerId,
         long restoreProducerId,
         List<RecordIdentity> identities) {
     long getEndOffset() {
@@ -36,6 +37,6 @@ record RemovedBatch(
     }
 
     RemovedBatch withDivergenceOffset(long offset) {
-        return new RemovedBatch(position, recordCount, file, offset, restoreProducerId, identities);
+        return new RemovedBatch(position, recordCount, file, offset, producerId, restoreProducerId, identities);
     }
 }

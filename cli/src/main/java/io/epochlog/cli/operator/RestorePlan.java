@@ -91,6 +91,8 @@ final class RestorePlan {
     private void scanLog(List<RemovedBatch> batches) {
         Set<Long> producerIds =
                 batches.stream().map(RemovedBatch::restoreProducerId).collect(Collectors.toSet());
+        Set<Long> originalProducerIds =
+                batches.stream().map(RemovedBatch::producerId).collect(Collectors.toSet());
         Set<UUID> contentHashes = batches.stream()
                 .flatMap(batch -> batch.identities().stream())
                 .map(RecordIdentity::contentHash)
@@ -104,9 +106,11 @@ final class RestorePlan {
                 if (producerIds.contains(batch.producerId())) {
                     restoredProducerIds.add(batch.producerId());
                 }
-                RecordIdentity.listIdentities(batch).stream()
-                        .filter(identity -> contentHashes.contains(identity.contentHash()))
-                        .forEach(retries::addRecord);
+                if (originalProducerIds.contains(batch.producerId())) {
+                    RecordIdentity.listIdentities(batch).stream()
+                            .filter(identity -> contentHashes.contains(identity.contentHash()))
+                            .forEach(retries::addRecord);
+                }
                 offset = batch.nextOffset();
             }
         }

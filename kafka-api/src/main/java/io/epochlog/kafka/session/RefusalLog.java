@@ -29,8 +29,10 @@ public final class RefusalLog {
         MEMORY(
                 "kafka_memory_limit_closes_total",
                 "Connections closed because unanswered requests held too much memory"),
-        UNKNOWN_COMMITTED_EPOCH("kafka_unknown_committed_epochs_total", "OffsetFetch responses with a leader epoch above the partition's"),
-TRANSACTION("kafka_transactional_requests_total", "Refused attempts to use transactions");
+        UNKNOWN_COMMITTED_EPOCH(
+                "kafka_unknown_committed_epochs_total",
+                "OffsetFetch responses with a leader epoch above the partition's"),
+        TRANSACTION("kafka_transactional_requests_total", "Refused attempts to use transactions");
 
         private final String metricName;
         private final String help;

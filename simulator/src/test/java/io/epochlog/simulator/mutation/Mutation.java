@@ -75,15 +75,17 @@ enum Mutation {
     DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(
             Patch.redirectCall("replication.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),
     FORCED_ELECTION_REUSES_OFFSETS(
-            Patch.redirectCall("controller.PartitionTransitions#beginEpoch -> addGap", "addNoGap")),
+            "reuses offset", Patch.redirectCall("controller.PartitionTransitions#beginEpoch -> addGap", "addNoGap")),
     FORCED_LEADER_KEEPS_DIVERGED_TAIL(
-            Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false)),
+            "reuses offset", Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false)),
     DIVERGED_POSITION_IS_NOT_WITHHELD(
+            "AFTER_EPOCH_INCREASE",
             Patch.overrideResult("kafka.fetch.PartitionFetch#withholdIfDiverged -> isDiverged", false)),
     R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED(
-            Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
+            "no disk has", Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
     /** With the truncation to the lineage, a second forced election cannot restore the deleted records. */
     FORCED_ELECTION_FORGETS_DELETION(
+            "below deletedOffset",
             Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false),
             Patch.replaceCall(
                     "controller.PartitionTransitions#startEpoch -> getMinRecordOffset",

@@ -115,6 +115,7 @@ final class ForcedElectionScenarioTest {
     @Test
     void deletedRecordsStayDeletedAfterTwoForcedElections() {
         scenario.partitionNode(B, List.of(A));
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
         assertThat(scenario.callController(
                         A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6)))
                 .isInstanceOf(ControllerReply.Success.class);

@@ -1,6 +1,5 @@
 package io.epochlog.systemtests.faults;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import io.epochlog.systemtests.fixture.TestProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -89,11 +89,16 @@ class ForcedElectionResumeTest {
                             truncation -> assertThat(
                                             truncation.divergentOffsets().values())
                                     .extracting(OffsetAndMetadata::offset)
-                                    .containsExactly(0L)); }
+                                    .containsExactly(0L));
+        }
 
-commitPosition("imported", foreignPosition);
-assertThat(fixture.getClients().fetchCommittedOffsets("imported")).containsValue(5L);
-ClusterControl.waitUntil("the coordinator reports the committed epoch", () -> Stream.of(1, 2).anyMatch(brokerId -> fixture.readMetric(brokerId, "kafka_unknown_committed_epochs_total") > 0));
+        commitPosition("imported", foreignPosition);
+        assertThat(fixture.getClients().fetchCommittedOffsets("imported")).containsValue(5L);
+        ClusterControl.waitUntil(
+                "the coordinator reports the committed epoch",
+                () -> Stream.of(1, 2)
+                        .anyMatch(
+                                brokerId -> fixture.readMetric(brokerId, "kafka_unknown_committed_epochs_total") > 0));
     }
 
     private void commitPosition(String groupId, OffsetAndMetadata position) throws Exception {

@@ -3,10 +3,14 @@ package io.epochlog.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochlog.launcher.NodeSpec;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,7 +123,24 @@ class QuarantineRunbookTest {
         }
     }
 
-    private void checkCountsExcludeGaps() {
+    private String scrapeBrokers() throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (NodeSpec broker : fixture.getCluster().getBrokers()) {
+            try (InputStream input = URI.create("http://" + broker.host() + ":" + broker.metricsPort() + "/metrics")
+                    .toURL()
+                    .openConnection(Proxy.NO_PROXY)
+                    .getInputStream()) {
+                text.append(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+            }
+        }
+        return text.toString();
+    }
+
+    private void checkCountsExcludeGaps() throws IOException {
+        assertThat(scrapeBrokers())
+                .containsPattern("partition_high_watermark\\{partition=\"0\",topic=\"charges\"} 9(\\.0)?\n")
+                .containsPattern(
+                        "group_committed_offset\\{group=\"billing\",partition=\"0\",topic=\"charges\"} 3(\\.0)?\n");
         assertThat(runJsonCommand("group", "describe", "billing")
                         .get("total_lag")
                         .asLong())
