@@ -1,5 +1,6 @@
 package io.epochlog.simulator.mutation;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.simulator.SeedRun;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Breaks one rule at a time, and requires that a promise checker fails on a seed that the product passes. */
+@Tag("long")
 final class MutationTest {
     /** With this property set to a seed count, each mutant runs all those seeds, and its detection rate is printed. */
     private static final int MEASURED_SEED_COUNT = Integer.getInteger("mutation.seeds", 0);

@@ -1,5 +1,6 @@
 package io.epochlog.systemtests.clients;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.LocalCluster;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each client produces and consumes in a group while its coordinator, which also leads partitions, is killed. */
+@Tag("long")
 class ClientFailoverTest {
     private static final int PARTITION_COUNT = 6;
     private static final int KEY_COUNT = 60;

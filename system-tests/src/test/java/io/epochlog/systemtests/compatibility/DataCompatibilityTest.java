@@ -1,5 +1,8 @@
 package io.epochlog.systemtests.compatibility;
 
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.MethodOrderer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.ClusterSpec;
@@ -24,11 +27,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  * This version reads the data directories of every release. If a change fails this test, add a reader for the old
  * format; never rewrite a released archive. docs/storage-format.md has the command that adds one.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DataCompatibilityTest {
     private static final Path RELEASE_DIRECTORY = Path.of("src", "test", "data");
 
     @RegisterExtension
-    final ClusterFixture fixture = new ClusterFixture(ClusterSpec.DEFAULTS.withSettings(Map.of(
+    static final ClusterFixture FIXTURE = new ClusterFixture(ClusterSpec.DEFAULTS.withSettings(Map.of(
             "storage.segment.bytes",
             "65536",
             "storage.checkpoint.interval.bytes",
@@ -48,18 +52,20 @@ class DataCompatibilityTest {
         checkArchive(archive);
     }
 
+    /** Runs first, because it needs an empty cluster. */
     @Test
+    @Order(1)
     @Tag("long")
     void writesArchiveOfThisVersion() throws Exception {
         Path archive = Path.of("target", "cluster-data.zip");
-        ExpectedContent content = new SampleData(fixture.getCluster(), fixture.getClients()).writeData();
-        ClusterArchive.writeArchive(archive, fixture.getCluster(), content);
+        ExpectedContent content = new SampleData(FIXTURE.getCluster(), FIXTURE.getClients()).writeData();
+        ClusterArchive.writeArchive(archive, FIXTURE.getCluster(), content);
         checkArchive(archive);
     }
 
     private void checkArchive(Path archive) throws Exception {
-        LocalCluster cluster = fixture.getCluster();
-        StockClients clients = fixture.getClients();
+        LocalCluster cluster = FIXTURE.getCluster();
+        StockClients clients = FIXTURE.getClients();
         ExpectedContent expected = ClusterArchive.restoreArchive(archive, cluster);
         cluster.startCluster();
         cluster.waitUntilHealthy();
@@ -79,7 +85,7 @@ class DataCompatibilityTest {
             assertThat(offsets).as("offsets of group=%s", group.getKey()).isEqualTo(group.getValue());
         }
         assertThat(SampleData.fetchSequencedEpochs(clients)).isEqualTo(expected.sequencedEpochs());
-        assertThat(fixture.runCommandInJvm("topic", "describe", SampleData.TRIMMED_TOPIC)
+        assertThat(FIXTURE.runCommandInJvm("topic", "describe", SampleData.TRIMMED_TOPIC)
                         .assertSuccess()
                         .output())
                 .contains(SampleData.RETENTION_BYTES);
@@ -91,7 +97,7 @@ class DataCompatibilityTest {
                     .isEqualTo(sequence);
         }
 
-        fixture.runCommandInJvm("cluster", "verify").assertSuccess();
+        FIXTURE.runCommandInJvm("cluster", "verify").assertSuccess();
         assertNoRepair(cluster);
     }
 

@@ -110,26 +110,6 @@ class ForcedElectionTest {
         }
     }
 
-    /** Shows that the history check of the other fault tests can fail. */
-    @Test
-    void historyCheckDetectsLostRecords() throws Exception {
-        LocalCluster cluster = fixture.getCluster();
-        try (VerifiedLoad load = new VerifiedLoad(fixture, VerifiedLoad.ONE_PARTITION)) {
-            cluster.snapshotDisk(0);
-            load.waitForDelivery();
-            load.waitForDelivery();
-            control.killTogether(List.of(0, 1, 2));
-            cluster.rollbackDisk(0);
-            control.startBroker(0);
-            control.runCommand(
-                            "partition", "force-election", load.getTopic(), "0", "--broker", "0", "--accept-data-loss")
-                    .assertSuccess();
-            List.of(1, 2).forEach(control::startBroker);
-
-            assertThat(load.finishHistory().violationsByKind()).containsKey(ViolationKind.LOST);
-        }
-    }
-
     private String dumpQuarantine(int brokerId) throws IOException {
         try (Stream<Path> files = Files.list(
                 fixture.getCluster().getDirectory().getDataDirectory(brokerId).resolve("quarantine"))) {

@@ -144,7 +144,7 @@ public final class VerifiedLoad implements AutoCloseable {
         return commitProbe;
     }
 
-    private Verification getProgress() {
+    Verification getProgress() {
         return context.verifier().getProgress();
     }
 
