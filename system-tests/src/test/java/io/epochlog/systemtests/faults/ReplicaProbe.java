@@ -1,6 +1,5 @@
 package io.epochlog.systemtests.faults;
 
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
@@ -18,17 +17,11 @@ import java.util.Objects;
 final class ReplicaProbe implements AutoCloseable {
     private final WireClient client;
     private final PartitionId partitionId;
-    private final PartitionState partitionAtConnect;
 
     ReplicaProbe(NodeSpec broker, String topic) throws IOException {
         client = new WireClient(broker.host(), Objects.requireNonNull(broker.kafkaPort()));
         var response = (OperatorResponse.TopicState) client.callOperator(new OperatorRequest.DescribeTopic(topic));
         partitionId = new PartitionId(response.topic().id(), 0);
-        partitionAtConnect = response.topic().partitions().getFirst();
-    }
-
-    PartitionState getPartitionAtConnect() {
-        return partitionAtConnect;
     }
 
     ReplicaState fetchState() {

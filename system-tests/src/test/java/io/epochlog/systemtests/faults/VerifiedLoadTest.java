@@ -3,8 +3,12 @@ package io.epochlog.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.bench.verify.ViolationKind;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.NodeSpec;
 import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.WireClient;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,12 +37,21 @@ class VerifiedLoadTest {
         try (VerifiedLoad load = new VerifiedLoad(fixture, VerifiedLoad.ONE_PARTITION)) {
             forceElectionOfOldDisk(load);
             fixture.refreshBrokerMetadata();
-            try (ReplicaProbe leader = new ReplicaProbe(fixture.getCluster().getNode(0), load.getTopic())) {
-                load.declareOffsetGap(0, leader.fetchState().durablePosition().offset(), leader.getPartitionAtConnect().offsetGaps().getLast().endOffset());
+            NodeSpec broker = fixture.getCluster().getNode(0);
+            try (ReplicaProbe leader = new ReplicaProbe(broker, load.getTopic());
+                    WireClient client = new WireClient(broker.host(), broker.kafkaPort())) {
+                var gaps = (OperatorResponse.TopicGaps)
+                        client.callOperator(new OperatorRequest.DescribeGaps(load.getTopic()));
+                load.declareOffsetGap(
+                        0,
+                        leader.fetchState().durablePosition().offset(),
+                        gaps.gapsByPartition().get(0).getMinRecordOffset());
             }
             long acknowledgedCount = load.getProgress().acknowledgedCount();
             List.of(1, 2).forEach(control::startBroker);
-            ClusterControl.waitUntil("1000 records follow the gap", () -> load.getProgress().acknowledgedCount() >= acknowledgedCount + 1_000);
+            ClusterControl.waitUntil(
+                    "1000 records follow the gap",
+                    () -> load.getProgress().acknowledgedCount() >= acknowledgedCount + 1_000);
 
             assertThat(load.finishHistory().examples()).isEmpty();
         }
