@@ -1,6 +1,5 @@
 package io.epochlog.server;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -33,7 +32,6 @@ import io.epochlog.storage.AdoptionSettings;
 import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -160,8 +158,7 @@ final class NodeAssembly {
                         stateLoop,
                         networkLoops,
                         config.applySettings(ClientLimits.DEFAULTS)
-                                .limitToOpenFiles(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                                        .getMaxFileDescriptorCount()),
+                                .limitToOpenFiles(FileDisk.getAvailableDescriptorCount()),
                         security.clientTls(),
                         metrics,
                         broker::openSession)

@@ -125,7 +125,7 @@ final class CheckpointJob {
 
     void syncLogs(int firstIndex, int endIndex) {
         for (CapturedLog captured : capturedLogs.subList(firstIndex, endIndex)) {
-            captured.getResult().unsyncedPaths().forEach(path -> FileIo.syncPath(context.disk(), path));
+            captured.getResult().unsyncedPaths().forEach(context.activeFiles()::syncFile);
             captured.getResult()
                     .unsyncedDirectories()
                     .forEach(directory -> FileIo.syncDirectory(context.disk(), directory));

@@ -153,6 +153,10 @@ final class Checkpointer {
             log.getCachedBatches().releaseUnusedCapacity();
             return log.isDeleted() || log.getCachedBatches().getCount() == 0;
         });
+        boolean idle = schedule.getUncheckpointedBytes() == 0;
+        context.threads()
+                .getMaintenanceThread()
+                .execute(() -> context.activeFiles().completeCheckpoint(idle));
         context.threads().executeAfterReads(() -> cleanup.freeSpace(result.checkpoint(), result.obsoleteFiles()));
         context.metrics().checkpoints.increment();
         context.metrics().checkpointDuration.recordNanos(context.loop().getMonotonicNanos() - startNanos);

@@ -120,6 +120,7 @@ final class FileCleanup {
     }
 
     private void deleteFile(String path) throws IOException {
+        context.activeFiles().closeFile(path);
         if (context.disk().exists(path)) {
             context.disk().delete(path);
             context.metrics().deletedFiles.increment();

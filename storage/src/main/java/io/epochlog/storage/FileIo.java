@@ -73,7 +73,7 @@ public final class FileIo {
         }
     }
 
-    static void syncPath(Disk disk, String path) {
+    public static void syncPath(Disk disk, String path) {
         try (DiskFile file = disk.open(path)) {
             syncFile(file, path);
         } catch (IOException e) {
@@ -142,7 +142,7 @@ public final class FileIo {
         }
     }
 
-    static ByteBuffer readOpenFile(DiskFile file, String path, ByteBuffer target, long position)
+    public static ByteBuffer readOpenFile(DiskFile file, String path, ByteBuffer target, long position)
             throws DamagedDataException {
         int startPosition = target.position();
         for (int attemptCount = 1; ; attemptCount++) {

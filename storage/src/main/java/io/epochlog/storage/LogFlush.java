@@ -190,6 +190,9 @@ final class LogFlush {
     /** Writes batches from {@code firstIndex} on to one segment, and returns the index of the first that remains. */
     private int appendToSegment(SegmentAppender.Source source, int firstIndex) throws IOException {
         boolean extending = policy.canExtendLastSegment(log, image.logStartOffset());
+        if (!extending && !log.segments().isEmpty()) {
+            sealSegment(log.segments().getLast());
+        }
         Segment segment = extending ? log.segments().getLast() : createSegment(source, firstIndex);
         prepareDirectory(segment);
         List<EpochEntry> epochs = new ArrayList<>(log.batchEpochs());
@@ -209,6 +212,15 @@ final class LogFlush {
         return index;
     }
 
+    /** Frees the space that was preallocated after the last chunk. */
+    private void sealSegment(Segment segment) throws IOException {
+        String path = segment.getPath(partitionId);
+        if (segment.getFormatVersion() > 1 && context.disk().exists(path)) {
+            context.activeFiles().useFile(path, true, file -> file.truncate(segment.sizeBytes()));
+        }
+        segment.listPaths(partitionId).forEach(context.activeFiles()::closeFile);
+    }
+
     /** Returns an empty segment for the batches from {@code firstIndex} on. */
     private Segment createSegment(SegmentAppender.Source source, int firstIndex) throws IOException {
         CachedBatches batches = source.batches();
@@ -220,9 +232,11 @@ final class LogFlush {
 
     /** Also recreates a directory or segment file that was deleted meanwhile, so that new batches are stored and the earlier ones can be repaired. */
     private void prepareDirectory(Segment segment) throws IOException {
-        if (segment.getFormatVersion() > 1
-                && (segment.sizeBytes() == 0 || !context.disk().exists(segment.getPath(partitionId)))) {
-            String directory = DataDirectory.getPartitionDirectory(partitionId);
+        if (segment.sizeBytes() == 0 || !context.disk().exists(segment.getPath(partitionId))) {
+            String directory = segment.getFormatVersion() == 1
+                    ? DataDirectory.LOGS
+                    : DataDirectory.getPartitionDirectory(partitionId);
+            segment.listPaths(partitionId).forEach(context.activeFiles()::closeFile);
             context.disk().createDirectories(directory);
             unsyncedDirectories.add(directory);
         }

@@ -21,6 +21,12 @@ final class SegmentAppender {
     /** A rebuilt replica can pack days of a slow partition into one chunk, so retention needs marks inside it. */
     private static final long MIN_MARK_INTERVAL_MS = 10_000;
 
+    /** One allocation for several flushes costs less CPU than one for each, and keeps the file contiguous. */
+    private static final int PREALLOCATED_FLUSH_COUNT = 8;
+
+    /** By default a log thus has at most 2 MiB preallocated. */
+    private static final int MAX_PREALLOCATED_CHUNK_COUNT = 16;
+
     private final StoreContext context;
     private final AlignedBuffer writeBuffer;
     private final PartitionId partitionId;
@@ -29,6 +35,7 @@ final class SegmentAppender {
     private Segment segment;
     private ByteBuffer buffer;
     private boolean invalidatesChecksums;
+    private int nextIndex;
 
     /** One log's batches that are in no segment, and where their bytes are. */
     record Source(CachedBatches batches, CacheView view, AdoptionPlan plan) {
@@ -77,18 +84,10 @@ final class SegmentAppender {
      * Adds each change of their leader epoch to {@code epochs}.
      */
     int appendBatches(int firstIndex, int fullSizeBytes, List<EpochEntry> epochs) throws IOException {
-        int index = firstIndex;
-        try (DiskFile file = context.disk().openDirect(segment.getPath(partitionId))) {
-            while (index < source.batches().getCount() && !segment.isFull(fullSizeBytes)) {
-                int endIndex = findChunkEnd(index);
-                addEpochs(appendChunk(file, index, endIndex), epochs);
-                index = endIndex;
-            }
-            writeBuffered(file);
-        }
-        try (DiskFile file = context.disk().open(segment.getIndexPath(partitionId))) {
-            indexBuilder.writeTo(file);
-        }
+        nextIndex = firstIndex;
+        context.activeFiles()
+                .useFile(segment.getPath(partitionId), true, file -> writeChunks(file, fullSizeBytes, epochs));
+        context.activeFiles().useFile(segment.getIndexPath(partitionId), false, indexBuilder::writeTo);
         if (!indexBuilder.getSummary().getBoundaries().isEmpty()) {
             try (DiskFile file = context.disk().open(segment.getSummaryPath(partitionId))) {
                 indexBuilder.getSummary().writeTo(file);
@@ -97,7 +96,35 @@ final class SegmentAppender {
         if (segment.isFull(fullSizeBytes)) {
             segment = segment.withMarks(RetentionMarks.selectForFullSegment(segment.marks()));
         }
-        return index;
+        return nextIndex;
+    }
+
+    private void writeChunks(DiskFile file, int fullSizeBytes, List<EpochEntry> epochs) throws IOException {
+        int startPosition = segment.sizeBytes();
+        while (nextIndex < source.batches().getCount() && !segment.isFull(fullSizeBytes)) {
+            int endIndex = findChunkEnd(nextIndex);
+            addEpochs(appendChunk(file, nextIndex, endIndex), epochs);
+            nextIndex = endIndex;
+        }
+        // A first flush does not show that more will follow.
+        if (segment.getFormatVersion() > 1 && startPosition > 0 && !segment.isFull(fullSizeBytes)) {
+            preallocateFlushes(file, startPosition);
+        }
+        writeBuffered(file);
+    }
+
+    /** A slow log would hold the space for long, and a large flush amortizes its own allocation. */
+    private void preallocateFlushes(DiskFile file, int startPosition) throws IOException {
+        long chunkBytes = context.settings().chunkBytes();
+        long flushBytes = (long) segment.sizeBytes() - startPosition;
+        long length = FileIo.alignUp(
+                Math.min(flushBytes * PREALLOCATED_FLUSH_COUNT, chunkBytes * MAX_PREALLOCATED_CHUNK_COUNT));
+        if (flushBytes >= chunkBytes / 2
+                && length >= 2 * flushBytes
+                && file.getSize() < segment.sizeBytes()
+                && context.disk().getUsableBytes() > 2 * context.settings().diskReserveBytes()) {
+            context.disk().allocateRange(segment.getPath(partitionId), startPosition, length);
+        }
     }
 
     private int findChunkEnd(int firstIndex) {

@@ -116,7 +116,20 @@ public record StorageSettings(
         return (int) FileIo.alignUp(Math.clamp(capacityBytes, 1, 1024 * MIB));
     }
 
+    public StorageSettings withSegmentSizes(int newSegmentBytes, int newChunkBytes) {
+        return copyWith(cacheBytes, checkpointIntervalBytes, newSegmentBytes, newChunkBytes, adoption);
+    }
+
     StorageSettings copyWith(long newCacheBytes, long newIntervalBytes, AdoptionSettings newAdoption) {
+        return copyWith(newCacheBytes, newIntervalBytes, segmentBytes, chunkBytes, newAdoption);
+    }
+
+    private StorageSettings copyWith(
+            long newCacheBytes,
+            long newIntervalBytes,
+            int newSegmentBytes,
+            int newChunkBytes,
+            AdoptionSettings newAdoption) {
         return new StorageSettings(
                 newCacheBytes,
                 cacheBlockBytes,
@@ -125,8 +138,8 @@ public record StorageSettings(
                 walFileBytes,
                 walBacklogBytes,
                 commitIntervalNanos,
-                segmentBytes,
-                chunkBytes,
+                newSegmentBytes,
+                newChunkBytes,
                 writerThreadCount,
                 readerThreadCount,
                 maxResidentProducers,

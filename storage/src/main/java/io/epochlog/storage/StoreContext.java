@@ -3,6 +3,7 @@ package io.epochlog.storage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.maintenance.ActiveFiles;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the parts of a running store share, and their way to run disk work. Call its methods on the state thread. */
-record StoreContext(EventLoop loop, Disk disk, StorageSettings settings, DiskThreads threads, StorageMetrics metrics) {
+record StoreContext(
+        EventLoop loop,
+        Disk disk,
+        StorageSettings settings,
+        DiskThreads threads,
+        StorageMetrics metrics,
+        ActiveFiles activeFiles) {
     private static final Logger LOG = LoggerFactory.getLogger(StoreContext.class);
     private static final int ATTEMPTS_PER_WARNING = 100;
 

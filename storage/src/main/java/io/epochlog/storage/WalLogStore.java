@@ -6,6 +6,7 @@ import io.epochlog.metadata.WalPosition;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.storage.maintenance.ActiveFiles;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -50,7 +51,12 @@ public final class WalLogStore implements LogStore {
         DirectoryIdentity identity = DataDirectory.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
-                runtime.loop(), runtime.disk(), settings, new DiskThreads(runtime, settings, metrics), metrics);
+                runtime.loop(),
+                runtime.disk(),
+                settings,
+                new DiskThreads(runtime, settings, metrics),
+                metrics,
+                new ActiveFiles(runtime.disk()));
         StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
         StoreJournal journal = new StoreJournal(context, identity, recovery.loader());
         recovery.damage().forEach(journal.getRepairs()::restoreMarks);

@@ -7,6 +7,7 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.manifest.ManifestWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -32,6 +33,7 @@ class CrashPointTest {
 
     private List<ByteBuffer> batches;
     private boolean confirmed;
+    private int durableCount;
 
     @Test
     void truncationChangesLogHistoryAndProducersTogether() {
@@ -73,6 +75,61 @@ class CrashPointTest {
                 StoreFixture::forceCheckpoint,
                 fixture -> checkLog(fixture, 22, 30));
         assertThat(operationCount).isGreaterThan(20);
+    }
+
+    /** The second and later checkpoints extend and preallocate segments, append to the manifest, and replace it by a snapshot. */
+    @Test
+    void successiveCheckpointsKeepEveryDurableBatchAndLeaveNoOrphan() {
+        int operationCount = crashAtEveryOperation(
+                fixture -> batches = fixture.appendEpoch(1, 0, 0),
+                fixture -> {
+                    durableCount = 0;
+                    for (int count = 1; count <= 10; count++) {
+                        batches.add(TestBatches.appendBatch(
+                                fixture.getLog(), new TestBatches.Sequence(1, 0, count - 1), 1, VALUE_BYTES));
+                        fixture.getLog().advanceHighWatermark(count);
+                        fixture.getLog().advanceLogStart(Math.max(0, count - 5));
+                        fixture.awaitDurable();
+                        durableCount = count;
+                        fixture.forceCheckpoint();
+                    }
+                },
+                fixture -> {
+                    PartitionLog log = fixture.getLog();
+                    assertThat(log.getLogEndOffset()).isGreaterThanOrEqualTo(durableCount);
+                    assertThat(log.getLogStartOffset()).isLessThanOrEqualTo(Math.max(0, log.getLogEndOffset() - 5));
+                    assertThat(fixture.readLog(log))
+                            .isEqualTo(batches.subList((int) log.getLogStartOffset(), (int) log.getLogEndOffset()));
+                    checkDirectoryIsClean(fixture);
+                });
+        assertThat(operationCount).isGreaterThan(100);
+    }
+
+    @Test
+    void raisingTheFeatureVersionCanBeInterrupted() {
+        int operationCount = crashAtEveryOperation(
+                fixture -> {
+                    batches = fixture.appendEpoch(1, 10, VALUE_BYTES);
+                    fixture.forceCheckpoint();
+                    batches.addAll(fixture.appendEpoch(2, 20, VALUE_BYTES));
+                    fixture.awaitDurable();
+                },
+                fixture -> {
+                    fixture.store.raiseFeatureVersion(FeatureVersion.V2);
+                    batches.addAll(fixture.appendEpoch(3, 30, VALUE_BYTES));
+                    fixture.awaitDurable();
+                    confirmed = true;
+                    fixture.forceCheckpoint();
+                },
+                fixture -> {
+                    int endOffset = (int) fixture.getLog().getLogEndOffset();
+                    assertThat(endOffset).isIn(confirmed ? List.of(30) : List.of(20, 30));
+                    assertThat(fixture.store.getFeatureVersion())
+                            .isEqualTo(endOffset == 30 ? FeatureVersion.V2 : featureVersion);
+                    checkLog(fixture, 0, endOffset);
+                    checkDirectoryIsClean(fixture);
+                });
+        assertThat(operationCount).isGreaterThan(30);
     }
 
     @Test
@@ -184,6 +241,22 @@ class CrashPointTest {
                 return operationCount;
             }
         }
+    }
+
+    private static void checkDirectoryIsClean(StoreFixture fixture) {
+        fixture.forceCheckpoint();
+        assertThat(fixture.getCount("damage_detections")).isZero();
+        List<String> expectedPaths = new ArrayList<>();
+        for (LogImage image : fixture.loadDirectory().getCheckpoint().logs()) {
+            expectedPaths.addAll(image.storedLog().listSnapshotPaths(image.partitionId()));
+            image.storedLog()
+                    .segments()
+                    .forEach(segment -> expectedPaths.addAll(segment.listPaths(image.partitionId())));
+        }
+        assertThat(fixture.disk.listFiles("logs")).isSubsetOf(expectedPaths);
+        boolean migrated = fixture.store.getFeatureVersion() >= FeatureVersion.V2;
+        assertThat(fixture.disk.listFiles("manifest")).isEqualTo(migrated ? ManifestWriter.PATHS : List.of());
+        assertThat(fixture.disk.exists("checkpoint")).isEqualTo(!migrated);
     }
 
     private void appendThreeEpochs(StoreFixture fixture) {

@@ -101,6 +101,10 @@ class StoreModelTest {
         fixture.node.setMaxThreadDelayNanos(100_000L << random.nextInt(8));
         ModelChecker checker = new ModelChecker(fixture);
         for (int round = 0; round < 8; round++) {
+            if (round == 5 && seed % 2 == 1) {
+                // The next start migrates a store of version 1.
+                fixture.featureVersion = FeatureVersion.LATEST;
+            }
             int fault = flipBits ? 4 : random.nextInt(4);
             if (fault == 0) {
                 fixture.disk.crashAfterOperations(random.nextInt(150));

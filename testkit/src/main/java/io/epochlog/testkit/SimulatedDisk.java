@@ -21,6 +21,7 @@ public final class SimulatedDisk implements Disk {
     private final RandomGenerator random;
     private final DirectoryTree tree = new DirectoryTree();
     private final ReadFaults readFaults = new ReadFaults();
+    private final AccessCounts accessCounts = new AccessCounts();
     private long capacityBytes = 1L << 40;
     private long usedBytes;
     private long operationCount;
@@ -46,6 +47,10 @@ public final class SimulatedDisk implements Disk {
     /** Fails the next file sync. As on Linux, the affected writes stay readable but a later sync does not save them. */
     public void failNextSync() {
         failsNextSync = true;
+    }
+
+    public AccessCounts getAccessCounts() {
+        return accessCounts;
     }
 
     public ReadFaults getReadFaults() {
@@ -188,6 +193,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public List<String> listDirectory(String directory) {
+        accessCounts.listingCount++;
         return tree.listDirectory(directory);
     }
 
@@ -226,7 +232,7 @@ public final class SimulatedDisk implements Disk {
         if (inode == null) {
             return;
         }
-        if (inode.isDirectory() && !listDirectory(path).isEmpty()) {
+        if (inode.isDirectory() && !tree.listDirectory(path).isEmpty()) {
             throw new DirectoryNotEmptyException(path);
         }
         countOperation();
@@ -242,6 +248,23 @@ public final class SimulatedDisk implements Disk {
             inode.discardRange((int) position, (int) Math.min(length, inode.getSize() - position));
             recomputeUsedBytes();
         }
+    }
+
+    @Override
+    public void allocateRange(String path, long position, long length) {
+        Inode inode = tree.getEntries().get(path);
+        long addedBytes = inode == null ? 0 : position + length - inode.getSize();
+        if (inode != null && addedBytes > 0 && addedBytes <= getUsableBytes()) {
+            countOperation();
+            inode.write(ByteBuffer.allocate((int) addedBytes), inode.getSize());
+            usedBytes += addedBytes;
+        }
+    }
+
+    /** So few that a test with three logs exceeds the limit. */
+    @Override
+    public int getMaxIdleFileCount() {
+        return 4;
     }
 
     @Override
@@ -311,12 +334,14 @@ public final class SimulatedDisk implements Disk {
             this.inode = inode;
             this.direct = direct;
             openFileCount++;
+            accessCounts.openCount++;
         }
 
         @Override
         public int read(ByteBuffer target, long position) throws IOException {
             checkAccess(target, position);
             readFaults.checkRead(path, position, target.remaining());
+            accessCounts.readCount++;
             return inode.read(target, position);
         }
 
@@ -328,6 +353,7 @@ public final class SimulatedDisk implements Disk {
             if (position + source.remaining() - previousSize > getUsableBytes()) {
                 throw new InjectedIoException("No space left on device");
             }
+            accessCounts.writtenBytes += source.remaining();
             inode.write(source, Math.toIntExact(position));
             usedBytes += inode.getSize() - previousSize;
         }

@@ -53,6 +53,12 @@ public interface Disk {
      */
     void discardRange(String path, long position, long length);
 
+    /** Allocates a range of a file, which grows with zeros as needed. Like {@link #discardRange}, it is only a hint. */
+    void allocateRange(String path, long position, long length);
+
+    /** Returns how many files a caller may keep open only to avoid opening them again. */
+    int getMaxIdleFileCount();
+
     long getUsableBytes() throws IOException;
 
     long getTotalBytes() throws IOException;

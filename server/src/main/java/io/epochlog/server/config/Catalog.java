@@ -151,7 +151,7 @@ public final class Catalog {
                 "client.max.connections",
                 "maxConnections",
                 createRange("connections", 1, 1_000_000),
-                "A further connection replaces the oldest unauthenticated one, or is closed at once. Capped 1,000 below the limit on open files.");
+                "A further connection replaces the oldest unauthenticated one, or is closed at once. Capped at the limit on open files, less up to 5,096 for the broker's own use.");
         limits.expose(
                 "client.max.buffered.bytes",
                 "maxBufferedBytes",

@@ -1,5 +1,6 @@
 package io.epochlog.server.disk;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
@@ -7,6 +8,7 @@ import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.server.os.Linux;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -27,6 +29,9 @@ import java.util.stream.Stream;
 /** A data directory on the real file system, locked against other processes until {@link #close}. Thread-safe. */
 public final class FileDisk implements Disk, Closeable {
     public static final String LOCK_FILE = ".lock";
+    /** A segment and an index for each of 2,048 logs. */
+    private static final int MAX_IDLE_FILE_COUNT = 4096;
+
     private static final OpenOption DIRECT = loadDirectOption();
 
     private final Path root;
@@ -138,6 +143,30 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void discardRange(String path, long position, long length) {
         Linux.punchHole(resolvePath(path), position, length);
+    }
+
+    @Override
+    public void allocateRange(String path, long position, long length) {
+        Linux.allocateRange(resolvePath(path), position, length);
+    }
+
+    @Override
+    public int getMaxIdleFileCount() {
+        return computeMaxIdleFileCount();
+    }
+
+    /** Returns the process's limit on open files, less those that the store may keep open. */
+    public static long getAvailableDescriptorCount() {
+        return getMaxDescriptorCount() - computeMaxIdleFileCount();
+    }
+
+    private static int computeMaxIdleFileCount() {
+        return (int) Math.min(MAX_IDLE_FILE_COUNT, getMaxDescriptorCount() / 8);
+    }
+
+    private static long getMaxDescriptorCount() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
     }
 
     @Override

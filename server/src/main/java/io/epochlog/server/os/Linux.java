@@ -41,10 +41,19 @@ public final class Linux {
 
     /** Frees a range of a file without changing its size. */
     public static void punchHole(Path file, long position, long length) {
+        changeAllocation(file, FALLOC_FL_KEEP_SIZE_PUNCH_HOLE, position, length);
+    }
+
+    /** Allocates a range of a file, and extends the file to its end. */
+    public static void allocateRange(Path file, long position, long length) {
+        changeAllocation(file, 0, position, length);
+    }
+
+    private static void changeAllocation(Path file, int mode, long position, long length) {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) invokeFunction(OPEN, arena.allocateFrom(file.toString()), O_WRONLY_CLOEXEC);
             if (descriptor >= 0) {
-                invokeFunction(FALLOCATE, descriptor, FALLOC_FL_KEEP_SIZE_PUNCH_HOLE, position, length);
+                invokeFunction(FALLOCATE, descriptor, mode, position, length);
                 invokeFunction(CLOSE, descriptor);
             }
         }

@@ -6,7 +6,7 @@ import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
-import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.FileIo;
 import java.nio.ByteBuffer;
@@ -74,16 +74,16 @@ record ManifestFrame(long generation, int sizeBytes, int featureVersion, ByteBuf
     }
 
     /** Blocks. Throws {@link OperatorException} for an intact frame of a later release. */
-    static ManifestFrame readFrame(Disk disk, String path, long fileSize, long salt, long position)
+    static ManifestFrame readFrame(DiskFile file, String path, long fileSize, long salt, long position)
             throws DamagedDataException {
         String description = "the frame at position=" + position + " of path=" + path;
-        ByteBuffer header = FileIo.readRange(disk, path, false, ByteBuffer.allocate(HEADER_BYTES), position);
+        ByteBuffer header = FileIo.readOpenFile(file, path, ByteBuffer.allocate(HEADER_BYTES), position);
         int sizeBytes =
                 header.limit() == HEADER_BYTES && header.getInt(0) == MAGIC ? header.getInt(LENGTH_POSITION) : 0;
         if (sizeBytes <= HEADER_BYTES || sizeBytes > fileSize - position) {
             throw new DamagedDataException(description + " is incomplete");
         }
-        ByteBuffer frame = FileIo.readRange(disk, path, false, ByteBuffer.allocate(sizeBytes), position)
+        ByteBuffer frame = FileIo.readOpenFile(file, path, ByteBuffer.allocate(sizeBytes), position)
                 .clear();
         if (frame.getInt(CHECKSUM_POSITION) != computeChecksum(frame, salt, position)) {
             throw new DamagedDataException(description + " fails its checksum");

@@ -5,6 +5,7 @@ import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.Checkpoint;
 import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.FileIo;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,16 +25,20 @@ public final class ManifestReader {
 
     private final Disk disk;
     private final long salt;
-    private final Copy first;
-    private final Copy second;
-    private final long generation;
+    private long generation;
     private long lastEntryPosition;
     private long endPosition;
+    private boolean lastEntryOnlyInFirstCopy;
 
     /** One of the two files. */
-    private final class Copy {
+    private final class Copy implements Closeable {
         final String path;
+
+        @Nullable
+        DiskFile file;
+
         long sizeBytes;
+
         /** Where the first invalid frame starts. */
         long intactBytes = Long.MAX_VALUE;
 
@@ -42,13 +47,22 @@ public final class ManifestReader {
 
         Copy(String path) throws IOException {
             this.path = path;
-            try (DiskFile file = FileIo.openExisting(disk, path, false)) {
+            try {
+                file = FileIo.openExisting(disk, path, false);
                 sizeBytes = file.getSize();
             } catch (DamagedDataException e) {
-                sizeBytes = 0;
+                LOG.warn("One copy of the manifest is unusable: {}", e.getMessage());
+                intactBytes = 0;
             }
-            ManifestFrame frame = sizeBytes == 0 ? null : readFrame(0);
+            ManifestFrame frame = readFrame(0);
             firstGeneration = frame == null ? 0 : frame.generation();
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (file != null) {
+                file.close();
+            }
         }
 
         /** A crash between the two renames of a snapshot leaves one copy of the previous generation. */
@@ -59,7 +73,7 @@ public final class ManifestReader {
         @Nullable
         ManifestFrame readFrame(long position) {
             try {
-                return ManifestFrame.readFrame(disk, path, sizeBytes, salt, position);
+                return file == null ? null : ManifestFrame.readFrame(file, path, sizeBytes, salt, position);
             } catch (DamagedDataException e) {
                 if (position < intactBytes) {
                     LOG.warn("One copy of the manifest is torn or damaged: {}", e.getMessage());
@@ -71,21 +85,33 @@ public final class ManifestReader {
     }
 
     /** {@code salt} binds the checksums to the data directory. */
-    public ManifestReader(Disk disk, long salt) throws IOException {
+    public ManifestReader(Disk disk, long salt) {
         this.disk = disk;
         this.salt = salt;
-        first = new Copy(ManifestWriter.PATHS.getFirst());
-        second = new Copy(ManifestWriter.PATHS.getLast());
-        generation = Math.max(first.firstGeneration, second.firstGeneration);
     }
 
     /** Returns whether the directory has a manifest, which then supersedes any {@code checkpoint} file. */
     public boolean hasManifest() throws IOException {
-        return first.sizeBytes > 0 || second.sizeBytes > 0 || disk.exists(first.path) || disk.exists(second.path);
+        // Unlike a lookup, a listing also works if an inode is unreadable.
+        return disk.listDirectory("").stream().anyMatch(ManifestWriter.PATHS::contains);
     }
 
     /** Returns the state after the last complete entry. */
-    public Checkpoint readCheckpoint() throws DamagedDataException {
+    public Checkpoint readCheckpoint() throws DamagedDataException, IOException {
+        try (Copy first = new Copy(ManifestWriter.PATHS.getFirst());
+                Copy second = new Copy(ManifestWriter.PATHS.getLast())) {
+            generation = Math.max(first.firstGeneration, second.firstGeneration);
+            Checkpoint checkpoint = readEntries(first, second);
+            // A snapshot is synced before it gets its name.
+            lastEntryOnlyInFirstCopy = lastEntryPosition > 0
+                    && !first.isOutdated()
+                    && first.intactBytes >= endPosition
+                    && second.intactBytes < endPosition;
+            return checkpoint;
+        }
+    }
+
+    private Checkpoint readEntries(Copy first, Copy second) throws DamagedDataException {
         List<Copy> copies =
                 Stream.of(first, second).filter(copy -> !copy.isOutdated()).toList();
         long sizeBytes = Math.max(copies.getFirst().sizeBytes, copies.getLast().sizeBytes);
@@ -117,7 +143,7 @@ public final class ManifestReader {
      */
     public ManifestWriter createWriter() throws IOException {
         ManifestWriter writer = new ManifestWriter(disk, salt, generation);
-        if (lastEntryPosition > 0 && first.intactBytes >= endPosition && second.intactBytes < endPosition) {
+        if (lastEntryOnlyInFirstCopy) {
             writer.rewriteFirstCopy(lastEntryPosition, endPosition);
         }
         return writer;
