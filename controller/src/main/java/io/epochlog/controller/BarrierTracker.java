@@ -192,6 +192,12 @@ final class BarrierTracker {
                         || (confirmingIds.contains(brokerId) && isLive(batch.getImage(), brokerId)))
                 .filter(brokerId -> !batch.getState().getEvidence(brokerId).decommissioning())
                 .toList();
+        // The first members overlap with no earlier majority, so they must be a majority of the brokers.
+        long liveCount =
+                batch.getImage().getBrokers().stream().filter(BrokerState::live).count();
+        if (currentIds.isEmpty() && 2L * memberIds.size() <= liveCount) {
+            return;
+        }
         if (memberIds.isEmpty() || memberIds.equals(quorum.memberIds())) {
             putQuorum(batch, new BrokerQuorum(quorum.memberIds(), List.of(), quorum.barrier()));
         } else {

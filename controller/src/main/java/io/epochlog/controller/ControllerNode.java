@@ -65,7 +65,7 @@ public final class ControllerNode {
         metadataService = new MetadataService(
                 runtime,
                 this::getImage,
-                this::isCaughtUp,
+                () -> isCaughtUp() && guard.findHaltReason() == null,
                 deltaLog,
                 settings.distribution().snapshotChunkRecords());
         log = logFactory.apply(new LogListener());

@@ -35,7 +35,7 @@ final class MetadataService {
 
     private final EventLoop loop;
     private final Supplier<MetadataImage> committedImage;
-    private final BooleanSupplier isCaughtUp;
+    private final BooleanSupplier isServing;
     private final DeltaLog deltaLog;
     private final int chunkRecordCount;
     private final Metrics.Counter snapshotCounter;
@@ -47,12 +47,12 @@ final class MetadataService {
     MetadataService(
             NodeRuntime runtime,
             Supplier<MetadataImage> committedImage,
-            BooleanSupplier isCaughtUp,
+            BooleanSupplier isServing,
             DeltaLog deltaLog,
             int chunkRecordCount) {
         loop = runtime.loop();
         this.committedImage = committedImage;
-        this.isCaughtUp = isCaughtUp;
+        this.isServing = isServing;
         this.deltaLog = deltaLog;
         this.chunkRecordCount = chunkRecordCount;
         snapshotCounter = runtime.metrics()
@@ -116,8 +116,9 @@ final class MetadataService {
             if (!(connection.decodeMessage(BrokerMessage.CODEC, bytes) instanceof BrokerMessage.FetchMetadata fetch)) {
                 throw new MalformedDataException("unexpected message on the METADATA service");
             }
-            // R13: a controller that has not caught up does not answer. Closing sends the broker to the next source.
-            if (!isCaughtUp.getAsBoolean()) {
+            // R13: a controller that has not caught up, or is halted, does not answer. Closing sends the broker to the
+            // next source.
+            if (!isServing.getAsBoolean()) {
                 connection.close();
                 handleClose(CloseReason.CLOSED);
                 return;

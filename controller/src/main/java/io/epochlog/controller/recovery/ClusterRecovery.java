@@ -219,7 +219,11 @@ public final class ClusterRecovery {
             throw new OperatorException(
                     "--lost-brokers=" + options.lostBrokerIds() + " are not all among brokers " + brokerIds);
         }
-        BrokerQuorum quorum = selectNewest().getValue().quorum().removeMembers(options.lostBrokerIds()::contains);
+        BrokerQuorum recorded = selectNewest().getValue().quorum();
+        BrokerQuorum quorum = (recorded.memberIds().isEmpty()
+                        ? new BrokerQuorum(List.copyOf(brokerIds), List.of(), 0)
+                        : recorded)
+                .removeMembers(options.lostBrokerIds()::contains);
         if (!quorum.hasMajority(storedImages::containsKey)) {
             throw new OperatorException(
                     "a recovery needs a majority of brokers " + quorum.listBrokerIds() + ", but only "

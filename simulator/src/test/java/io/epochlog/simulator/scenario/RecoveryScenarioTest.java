@@ -323,6 +323,8 @@ final class RecoveryScenarioTest {
         int operationCount = 0;
         for (boolean completed = false; !completed; operationCount++) {
             int controllerId = SimulatedCluster.CONTROLLER_IDS.get(operationCount % 3);
+            scenario.getNode(controllerId).kill();
+            scenario.getNode(controllerId).getDisk().wipe();
             CompletableFuture<ClusterRecovery.Result> attempt =
                     scenario.cluster.startRecovery(controllerId, Set.of(), 300);
             scenario.getNode(controllerId).getDisk().crashAfterOperations(operationCount);
