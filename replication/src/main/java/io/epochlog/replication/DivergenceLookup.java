@@ -3,7 +3,6 @@ package io.epochlog.replication;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -23,6 +22,8 @@ final class DivergenceLookup {
     /** Below this epoch, one without a lineage may have held records that a forced election removed. */
     private int lostLineageEpoch;
 
+    private LogPosition lostLineageResult = LogPosition.EMPTY;
+
     /** {@code callback} gets the end of the common prefix, with epoch -1 if there is none, or null if no controller answers. */
     DivergenceLookup(ReplicationContext context, PartitionLog log, Consumer<@Nullable LogPosition> callback) {
         this.context = context;
@@ -30,12 +31,19 @@ final class DivergenceLookup {
         this.callback = callback;
     }
 
-    /** R16: after a recovery, the controller knows only the epochs that some broker's log still held. */
+    /** R16: after a recovery, the controller knows only the epochs that some broker's log has reported. */
     void startForConsumer(int epoch) {
-        MetadataImage image = context.controller().getImage();
-        PartitionState state = image.findPartition(log.getPartitionId());
-        lostLineageEpoch =
-                state == null ? 0 : Math.min(state.lastForcedEpoch(), Generations.getFirstEpoch(image.getGeneration()));
+        PartitionState state = context.controller().getImage().findPartition(log.getPartitionId());
+        lostLineageEpoch = state == null ? 0 : Math.min(state.lastForcedEpoch(), getFirstEpochOfGeneration());
+        lostLineageResult = new LogPosition(epoch, log.getLogStartOffset());
+        start(epoch);
+    }
+
+    /** R16: if the lineage is lost, any record of a log that is about to be deleted may be a forced election's last copy. */
+    void startForDeletion(int epoch, int lastForcedEpoch) {
+        long startOffset = log.getLogStartOffset();
+        lostLineageResult = new LogPosition(log.getEpochHistory().findEpochAt(startOffset), startOffset);
+        lostLineageEpoch = lostLineageResult.epoch() < lastForcedEpoch ? getFirstEpochOfGeneration() : 0;
         start(epoch);
     }
 
@@ -62,7 +70,7 @@ final class DivergenceLookup {
 
     private void searchLineage(int epoch, List<LineageEntry> entries) {
         if (epoch >= 0 && epoch < lostLineageEpoch && entries.isEmpty()) {
-            callback.accept(new LogPosition(epoch, log.getLogStartOffset()));
+            callback.accept(lostLineageResult);
             return;
         }
         if (entries.isEmpty()) {
@@ -82,5 +90,9 @@ final class DivergenceLookup {
 
     private LogPosition findEpochEnd(int epoch) {
         return log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset());
+    }
+
+    private int getFirstEpochOfGeneration() {
+        return Generations.getFirstEpoch(context.controller().getImage().getGeneration());
     }
 }

@@ -66,8 +66,13 @@ final class LineageTruncation implements Role {
 
     void start() {
         if (!closed) {
-            new DivergenceLookup(context, log, this::handleDivergence)
-                    .start(Objects.requireNonNull(state.lastStart()).epoch());
+            DivergenceLookup lookup = new DivergenceLookup(context, log, this::handleDivergence);
+            int epoch = Objects.requireNonNull(state.lastStart()).epoch();
+            if (state.replicas().contains(context.identity().brokerId())) {
+                lookup.start(epoch);
+            } else {
+                lookup.startForDeletion(epoch, state.lastForcedEpoch());
+            }
         }
     }
 

@@ -317,6 +317,32 @@ final class RecoveryScenarioTest {
     }
 
     @Test
+    void unassignedReplicaQuarantinesItsRecordsWhileTheLineageIsUnknown() {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        SimulatedDisk.Snapshot diskWithoutRecords =
+                scenario.getNode(C).getDisk().captureSnapshot();
+        scenario.commitRecords(A, 5);
+        killNodes(List.of(A, B));
+        scenario.startBrokers(C);
+        scenario.waitUntil(() -> scenario.getLeaderId() == -1);
+        executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
+        executeRequest(C, new ControllerRequest.Reassign(PARTITION_ID, List.of(C, 3, 4)));
+        scenario.waitUntil(() -> scenario.getState().targetReplicas().isEmpty());
+        scenario.runForMs(500);
+        scenario.cluster.restoreControllers(Map.of());
+        runRecovery(100, Set.of()).join();
+        killNodes(List.of(C, 3, 4));
+        scenario.getNode(C).getDisk().restoreSnapshot(diskWithoutRecords);
+        scenario.cluster.endRecovery();
+
+        scenario.startBrokers(A, B, C);
+        scenario.waitUntil(() -> scenario.describeLog(A).equals("no log"));
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine/")).isNotEmpty();
+    }
+
+    @Test
     void interruptedRecoveryIsRepeatedOnAnyController() {
         scenario.commitRecords(A, 10);
         scenario.cluster.restoreControllers(Map.of());
