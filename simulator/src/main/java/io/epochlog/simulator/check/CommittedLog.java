@@ -59,14 +59,9 @@ public final class CommittedLog {
         return removedRecords;
     }
 
-    /** Returns the offsets of the known records from {@code startOffset} up to {@code limitOffset}. */
-    public LongStream streamRecordOffsets(long startOffset, long limitOffset) {
-        return recordIdsByOffset.subMap(startOffset, Math.max(startOffset, limitOffset)).keySet().stream()
-                .mapToLong(Long::longValue);
-    }
 
     public boolean hasRecordsBetween(long startOffset, long limitOffset) {
-        return streamRecordOffsets(startOffset, limitOffset).findFirst().isPresent();
+        return !recordIdsByOffset.subMap(startOffset, limitOffset).isEmpty();
     }
 
     public int getForcedEpoch() {

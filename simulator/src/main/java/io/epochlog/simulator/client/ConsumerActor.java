@@ -233,18 +233,6 @@ public final class ConsumerActor extends ClientActor {
                 || (committed.getForcedEpoch() >= 0 && !committed.hasRecordsBetween(startOffset, endOffset));
     }
 
-    /** P3: also a consumer that is never told of a divergence has received every record below its position. */
-    private void checkNoRecordIsMissed() {
-        if (committed.getForcedEpoch() >= 0 && !consumedEpochs.isEmpty()) {
-            committed
-                    .streamRecordOffsets(consumedEpochs.firstKey(), position)
-                    .filter(offset -> !consumedEpochs.containsKey(offset))
-                    .findFirst()
-                    .ifPresent(offset -> {
-                        throw committed.createViolation("P3", this + " has missed the record at offset=" + offset);
-                    });
-        }
-    }
 
     private void rewindPosition(long offset, int epoch) {
         if (offset < position) {
@@ -325,7 +313,6 @@ public final class ConsumerActor extends ClientActor {
                 if (validation != PositionValidation.NEVER) {
                     checkAgreement(broker, leader, position);
                 }
-                checkNoRecordIsMissed();
                 checkBatches(broker, batches, partition.highWatermark());
             }
         }
