@@ -33,3 +33,7 @@ did nothing after forcing an election.
 - Wrong guess: that librdkafka reports a committed epoch of 1,000. It does not validate, and reads from the offset.
 - Keeping the deleted offset and truncating to the lineage each prevent deleted records from returning, so the mutation reverts both.
   Only the truncation works at feature version 1.
+- With a forced election in every seed, 5 of 3,000 failed. One was real: after `cluster recover`, an unassigned replica took a lineage
+  that was not rebuilt yet for agreement, and deleted the last copy. In two, the consumer check demanded an exact divergence where
+  R16 prescribes the log start. In one, nothing restarted a decommissioned broker after the faults. One was a controller's
+  NullPointerException in MicroRaft.

@@ -109,6 +109,14 @@ final class ForcedElectionFault {
                 .getNode(brokerId)
                 .expectExit(failure -> failure instanceof RegistrationException
                         && String.valueOf(failure.getMessage()).endsWith("was decommissioned"));
+        // That exit can follow the end of the faults, when nothing else restarts a node.
+        cluster.addStopListener(nodeId -> {
+            if (nodeId == brokerId
+                    && !areFaultsActive.getAsBoolean()
+                    && cluster.getImage().findBroker(brokerId) == null) {
+                simulation.scheduleMs(0, () -> cluster.startNode(brokerId));
+            }
+        });
         sendRequest(senderId, new ControllerRequest.Decommission(brokerId));
     }
 

@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -58,7 +57,6 @@ public final class CommittedLog {
     public RemovedRecords getRemovedRecords() {
         return removedRecords;
     }
-
 
     public boolean hasRecordsBetween(long startOffset, long limitOffset) {
         return !recordIdsByOffset.subMap(startOffset, limitOffset).isEmpty();

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.PartitionLeader;
@@ -217,7 +218,8 @@ public final class ConsumerActor extends ClientActor {
                 break;
             }
         }
-        if (Math.max(offset, firstKnownOffset) != expectedOffset
+        if ((Math.max(offset, firstKnownOffset) != expectedOffset
+                        && !isAnswerForLostLineage(broker, leadership, offset))
                 || (offset < position && committed.getForcedEpoch() < 0)) {
             throw committed.createViolation(
                     "P3",
@@ -227,12 +229,25 @@ public final class ConsumerActor extends ClientActor {
         }
     }
 
+    /** R16: after a recovery of the metadata, an epoch that a forced election removed may be unknown, and diverges at the log start. */
+    private boolean isAnswerForLostLineage(SimulatedBroker broker, PartitionLeader leadership, long offset) {
+        PartitionLog log = leadership.getLog();
+        return positionEpoch < committed.getForcedEpoch()
+                && positionEpoch
+                        < Generations.getFirstEpoch(
+                                broker.node().getController().getImage().getGeneration())
+                && log.getEpochHistory()
+                                .findEpochEnd(positionEpoch, log.getLogEndOffset())
+                                .epoch()
+                        != positionEpoch
+                && offset == Math.min(position, leadership.getGaps().skipBackward(log.getLogStartOffset()));
+    }
+
     /** Returns whether the range is empty, or a forced election can have left it without records. */
     private boolean isGap(long startOffset, long endOffset) {
         return startOffset >= endOffset
                 || (committed.getForcedEpoch() >= 0 && !committed.hasRecordsBetween(startOffset, endOffset));
     }
-
 
     private void rewindPosition(long offset, int epoch) {
         if (offset < position) {

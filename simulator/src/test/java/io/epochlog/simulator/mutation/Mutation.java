@@ -90,7 +90,9 @@ enum Mutation {
             Patch.replaceCall(
                     "controller.PartitionTransitions#startEpoch -> getMinRecordOffset",
                     (code, _) -> code.pop().lconst_0())),
-    LINEAGE_IGNORED("was told to continue", Patch.overrideResult("replication.DivergenceLookup#searchLineage -> isEmpty", true));
+    LINEAGE_IGNORED(
+            "was told to continue",
+            Patch.overrideResult("replication.DivergenceLookup#searchLineage -> isEmpty", true));
 
     final List<Patch> patches;
 
