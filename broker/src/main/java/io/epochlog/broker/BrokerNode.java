@@ -20,6 +20,8 @@ import java.io.IOException;
 
 /** A whole broker on a {@link NodeRuntime}. The server and the simulator both run this class. */
 public final class BrokerNode {
+    private static final long READINESS_STALL_TIMEOUT_MS = 1_000;
+
     private final EventLoop loop;
     private final LogStore store;
     private final ControllerClient controller;
@@ -52,6 +54,7 @@ public final class BrokerNode {
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
         IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas);
         node.store.setListener(cycle);
+        store.startFileMonitors();
         cycle.register();
         return node;
     }
@@ -68,6 +71,11 @@ public final class BrokerNode {
 
     public boolean isServing() {
         return replicas.isServing();
+    }
+
+    /** Returns whether the store takes records. A broker is ready only while it does, and is serving. */
+    public boolean canAppend() {
+        return !store.isDiskFull() && store.getAppendStallMs() < READINESS_STALL_TIMEOUT_MS;
     }
 
     public LogStore getStore() {
@@ -89,8 +97,8 @@ public final class BrokerNode {
         }
 
         @Override
-        public long getWalStallMs() {
-            return store.getWalStallMs();
+        public long getAppendStallMs() {
+            return store.getAppendStallMs();
         }
 
         @Override

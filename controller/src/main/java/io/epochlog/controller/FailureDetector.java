@@ -166,7 +166,7 @@ final class FailureDetector {
         } else if (observedMs - health.lastHeardMs > settings.sessionTimeoutMs() + graceMs) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
         } else if (health.walStallMs > settings.walStallTimeoutMs() + graceMs) {
-            return "a WAL write has taken " + health.walStallMs + " ms";
+            return "it has been unable to append for " + health.walStallMs + " ms";
         }
         return null;
     }

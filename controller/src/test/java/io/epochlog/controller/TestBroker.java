@@ -107,7 +107,7 @@ final class TestBroker implements BrokerDiskStatus {
     }
 
     @Override
-    public long getWalStallMs() {
+    public long getAppendStallMs() {
         return walStallMs;
     }
 

@@ -26,7 +26,8 @@ record StartingNode(NodeSpec node, NodeProcess process, Path logFile, long logSt
             return true;
         }
         try {
-            URI uri = URI.create("http://" + node.host() + ":" + node.metricsPort() + "/health/ready");
+            // A broker with a full disk has started too.
+            URI uri = URI.create("http://" + node.host() + ":" + node.metricsPort() + "/health/ready?exclude=appends");
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(PROBE_TIMEOUT_MS);
             connection.setReadTimeout(PROBE_TIMEOUT_MS);

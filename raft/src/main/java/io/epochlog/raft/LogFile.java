@@ -4,6 +4,7 @@ import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.MediaErrors;
 import io.epochlog.runtime.disk.RecordFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -150,7 +151,14 @@ final class LogFile {
                 damagedPath,
                 config.getPeerIds());
         if (disk.exists(PATH)) {
-            disk.replaceFile(PATH + ".damaged", disk.readFile(PATH));
+            try {
+                disk.replaceFile(PATH + ".damaged", disk.readFile(PATH));
+            } catch (IOException e) {
+                if (!MediaErrors.isMediaError(e)) {
+                    throw e;
+                }
+                disk.rename(PATH, PATH + ".damaged");
+            }
         }
         if (snapshotDamaged) {
             disk.rename(SnapshotFile.PATH, SnapshotFile.PATH + ".damaged");

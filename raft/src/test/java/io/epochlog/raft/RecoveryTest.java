@@ -60,6 +60,21 @@ class RecoveryTest {
     }
 
     @Test
+    void repairsUnreadableFilesFromPeers() {
+        for (String path : List.of(LogFile.PATH, SnapshotFile.PATH)) {
+            TestQuorum quorum = TestQuorum.startThreeVoters(1);
+            quorum.commitEntries(25, 0);
+            quorum.getSimulation().runForMs(200);
+            quorum.getNode(1).kill();
+            quorum.getNode(1).getDisk().getReadFaults().addUnreadableRange(path, 60, 1);
+            quorum.startVoter(1);
+            quorum.awaitConvergence();
+            assertThat(quorum.getNode(1).isRunning()).isTrue();
+            assertThat(quorum.getNode(1).getDisk().exists(path + ".damaged")).isTrue();
+        }
+    }
+
+    @Test
     void emptiedVoterDoesNotElectVoterThatMissedCommit() {
         TestQuorum quorum = TestQuorum.startThreeVoters(1);
         SimulatedNetwork network = quorum.getSimulation().getNetwork();

@@ -102,7 +102,7 @@ final class NodeAssembly {
                 config.getPeerAddress().getPort(),
                 monitoring.getPort(),
                 stateLoop.getTransport().name().toLowerCase(Locale.ROOT));
-        monitoring.markStarted(config.isBroker() ? startBroker() : startController());
+        monitoring.markStarted(config.isBroker() ? startBroker() : startController(), this::canAppend);
         StallMonitor.monitorLoop(stateLoop, metrics);
     }
 
@@ -117,6 +117,11 @@ final class NodeAssembly {
                 LOGGER.warn("Stopping without a handover after timeoutMs={}", STOP_TIMEOUT_MS);
             }
         }
+    }
+
+    private boolean canAppend() {
+        BrokerNode broker = startedBroker;
+        return broker == null || broker.canAppend();
     }
 
     private BooleanSupplier startController() {

@@ -159,6 +159,14 @@ final class FaultInjector {
             case CLOCK_JUMP -> deletionFaults.shiftClock(nodeId, random.nextLong(-100_000, 100_000));
             case TEMPORARY_CLOCK_JUMP -> deletionFaults.shiftOneClockTemporarily();
             case RETENTION_CHANGE -> changeRetention();
+            case DELETED_FILE -> {
+                latentDamage = true;
+                new FileFaults(cluster, node).deleteRandomPath();
+            }
+            case UNREADABLE_FILE -> {
+                latentDamage = true;
+                new FileFaults(cluster, node).makeRandomFileUnreadable();
+            }
             case EMPTIED_DISK -> {
                 node.losePower();
                 node.getDisk().wipe();
@@ -183,7 +191,11 @@ final class FaultInjector {
 
     private int pickVictimId(FaultKind kind) {
         boolean controller = random.nextInt(4) == 0;
-        if (kind == FaultKind.EMPTIED_DISK || kind == FaultKind.ROLLED_BACK_DISK || kind == FaultKind.BIT_FLIP) {
+        if (kind == FaultKind.EMPTIED_DISK
+                || kind == FaultKind.ROLLED_BACK_DISK
+                || kind == FaultKind.BIT_FLIP
+                || kind == FaultKind.DELETED_FILE
+                || kind == FaultKind.UNREADABLE_FILE) {
             if (!latentDamage && cluster.isHealthy() && random.nextInt(3) == 0) {
                 faultyBrokerId = pickElement(cluster.getBrokerIds());
             }

@@ -28,6 +28,10 @@ enum FaultKind {
     TEMPORARY_CLOCK_JUMP,
     /** Sets or removes the topic's retention limits, often while a leader cannot learn of it. */
     RETENTION_CHANGE,
+    /** Deletes a file or a directory under a running broker. */
+    DELETED_FILE,
+    /** EIO on a file that a node reads at its start. */
+    UNREADABLE_FILE,
     EMPTIED_DISK,
     ROLLED_BACK_DISK,
     BIT_FLIP,

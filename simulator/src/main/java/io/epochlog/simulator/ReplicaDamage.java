@@ -18,8 +18,13 @@ import java.util.random.RandomGenerator;
  * broker only, so every committed record keeps an intact copy as long as no disk loses data in another way.
  */
 final class ReplicaDamage {
-    private static final List<FaultKind> CONFLICTING_KINDS =
-            List.of(FaultKind.EMPTIED_DISK, FaultKind.ROLLED_BACK_DISK, FaultKind.BIT_FLIP, FaultKind.FORCED_ELECTION);
+    private static final List<FaultKind> CONFLICTING_KINDS = List.of(
+            FaultKind.EMPTIED_DISK,
+            FaultKind.ROLLED_BACK_DISK,
+            FaultKind.BIT_FLIP,
+            FaultKind.DELETED_FILE,
+            FaultKind.UNREADABLE_FILE,
+            FaultKind.FORCED_ELECTION);
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;

@@ -1,7 +1,9 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Timer;
+import io.epochlog.storage.manifest.ManifestWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -50,6 +52,16 @@ final class Checkpointer {
         cleanup = new FileCleanup(context);
         Checkpoint loaded = checkpoint;
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
+    }
+
+    /** Returns the files of the last checkpoint, or none while the next is running, which can replace them. */
+    List<String> listSettledPaths() {
+        if (running) {
+            return List.of();
+        }
+        return checkpoint.featureVersion() == FeatureVersion.V1
+                ? List.of(DataDirectory.CHECKPOINT)
+                : ManifestWriter.PATHS;
     }
 
     CheckpointSchedule getSchedule() {

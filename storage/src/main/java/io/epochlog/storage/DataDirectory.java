@@ -24,7 +24,7 @@ final class DataDirectory {
     /** A file ID is the number of the checkpoint that created the file, followed by a counter of this many bits. */
     static final int FILE_COUNTER_BITS = 24;
 
-    private static final List<String> SUBDIRECTORIES = List.of(WAL, LOGS, QUARANTINE);
+    static final List<String> SUBDIRECTORIES = List.of(WAL, LOGS, QUARANTINE);
     private static final Set<String> EXPECTED_NAMES = Set.of(
             ".lock",
             "lost+found",
@@ -53,10 +53,10 @@ final class DataDirectory {
                     + " that do not belong to a broker; use an empty directory or this broker's own");
         }
         boolean initialized = disk.exists(IDENTITY)
-                || !disk.listDirectory(WAL).isEmpty()
+                || disk.listDirectory(WAL).stream().anyMatch(name -> !name.endsWith(TEMPORARY_SUFFIX))
                 || !disk.listDirectory(LOGS).isEmpty();
         DirectoryIdentity identity = initialized
-                ? readIdentity(disk)
+                ? IdentityFiles.readIdentity(disk)
                 : new DirectoryIdentity(nodeId, new UUID(random.nextLong(), random.nextLong()), null);
         if (identity.nodeId() != nodeId) {
             throw new OperatorException("the data directory belongs to nodeId=" + identity.nodeId()
@@ -71,20 +71,18 @@ final class DataDirectory {
         if (!initialized) {
             Checkpoint.FORMAT.writeFile(disk, CHECKPOINT, Checkpoint.createEmpty(FeatureVersion.V1));
         }
-        // Also restores a damaged copy, since nothing else ever rewrites this file.
-        if (!initialized || !disk.readFile(IDENTITY).equals(DirectoryIdentity.FORMAT.encodeValue(identity, 0))) {
-            DirectoryIdentity.FORMAT.writeFile(disk, IDENTITY, identity);
-        }
+        IdentityFiles.writeIdentity(disk, identity);
+        checkDirectIo(disk);
         return identity;
     }
 
-    static DirectoryIdentity readIdentity(Disk disk) throws IOException {
+    /** Without this check, every WAL write would fail and be retried forever. */
+    private static void checkDirectIo(Disk disk) {
         try {
-            return DirectoryIdentity.FORMAT.readFile(disk, IDENTITY);
-        } catch (DamagedDataException e) {
+            disk.openDirect(IdentityFiles.COPY_PATH).close();
+        } catch (IOException | UnsupportedOperationException e) {
             throw new OperatorException(
-                    "cannot identify the data directory as a broker's: " + e.getMessage()
-                            + "; if it is this broker's, move its content away and the broker rebuilds its replicas",
+                    "the file system of data.directory does not support direct I/O (O_DIRECT); use XFS or ext4: " + e,
                     e);
         }
     }

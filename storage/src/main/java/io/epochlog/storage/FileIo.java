@@ -2,12 +2,15 @@ package io.epochlog.storage;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.runtime.disk.MediaErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blocking file operations with the store's failure policy. A failed write throws {@link IOException} and may be
@@ -17,11 +20,7 @@ import java.util.zip.CRC32C;
 public final class FileIo {
     static final int FORMAT_VERSION = 1;
 
-    private static final int READ_ATTEMPT_COUNT = 3;
-
-    /** EIO, EUCLEAN and EBADMSG, with which Linux reports an unreadable inode. Java exposes only the text. */
-    private static final List<String> MEDIA_ERRORS =
-            List.of("Input/output error", "Structure needs cleaning", "Bad message");
+    private static final Logger LOG = LoggerFactory.getLogger(FileIo.class);
 
     private FileIo() {}
 
@@ -76,6 +75,9 @@ public final class FileIo {
     public static void syncPath(Disk disk, String path) {
         try (DiskFile file = disk.open(path)) {
             syncFile(file, path);
+        } catch (NoSuchFileException e) {
+            // The loss is the same as if the deletion had followed the sync, and the monitors have it repaired.
+            LOG.warn("The directory of path={} was deleted before its fsync", path);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open path=" + path + " for fsync", e);
         }
@@ -84,12 +86,14 @@ public final class FileIo {
     public static void syncDirectory(Disk disk, String directory) {
         try {
             disk.syncDirectory(directory);
+        } catch (NoSuchFileException e) {
+            LOG.warn("The directory={} was deleted before its fsync", directory);
         } catch (IOException e) {
             throw new UncheckedIOException("fsync failed for directory=" + directory, e);
         }
     }
 
-    /** Replaces a file in the root directory atomically and durably. */
+    /** Replaces a file atomically and durably. */
     static void replaceFile(Disk disk, String path, ByteBuffer content) throws IOException {
         String temporaryPath = path + DataDirectory.TEMPORARY_SUFFIX;
         try (DiskFile file = disk.open(temporaryPath)) {
@@ -98,20 +102,31 @@ public final class FileIo {
             syncFile(file, temporaryPath);
         }
         disk.rename(temporaryPath, path);
-        syncDirectory(disk, "");
+        syncDirectory(disk, path.substring(0, Math.max(0, path.lastIndexOf('/'))));
     }
 
-    /** Copies a file and syncs the copy, but not its directory. */
+    /** Copies the readable blocks of a file, and syncs the copy but not its directory. */
     static void copyFile(Disk disk, String sourcePath, String targetPath) throws IOException {
-        try (DiskFile source = disk.openForReading(sourcePath, false);
+        try (DiskFile source = openExisting(disk, sourcePath, false);
                 DiskFile target = disk.open(targetPath)) {
             long sizeBytes = source.getSize();
-            ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, 1 << 20));
-            for (long position = 0; position < sizeBytes; position += buffer.capacity()) {
-                source.read(buffer.clear(), position);
-                target.write(buffer.flip(), position);
+            ByteBuffer block = ByteBuffer.allocate(Disk.BLOCK_SIZE);
+            for (long position = 0; position < sizeBytes; position += Disk.BLOCK_SIZE) {
+                try {
+                    target.write(readOpenFile(source, sourcePath, block.clear(), position), position);
+                } catch (DamagedDataException e) {
+                    LOG.debug("Leaving a hole in path={}: {}", targetPath, e.getMessage());
+                }
             }
             syncFile(target, targetPath);
+        } catch (DamagedDataException e) {
+            LOG.error("Cannot create path={}: {}", targetPath, e.getMessage());
+        }
+    }
+
+    static ByteBuffer readFile(Disk disk, String path) throws DamagedDataException, IOException {
+        try (DiskFile file = openExisting(disk, path, false)) {
+            return readOpenFile(file, path, ByteBuffer.allocate(Math.toIntExact(file.getSize())), 0);
         }
     }
 
@@ -132,10 +147,10 @@ public final class FileIo {
             } catch (NoSuchFileException e) {
                 throw new DamagedDataException("path=" + path + " is missing");
             } catch (IOException e) {
-                if (MEDIA_ERRORS.stream().noneMatch(String.valueOf(e.getMessage())::endsWith)) {
+                if (!MediaErrors.isMediaError(e)) {
                     throw new TransientReadException(path, e);
                 }
-                if (attemptCount == READ_ATTEMPT_COUNT) {
+                if (attemptCount == MediaErrors.READ_ATTEMPT_COUNT) {
                     throw new DamagedDataException("cannot open path=" + path, e);
                 }
             }
@@ -150,7 +165,7 @@ public final class FileIo {
                 file.read(target.position(startPosition), position);
                 return target.flip();
             } catch (IOException e) {
-                if (attemptCount == READ_ATTEMPT_COUNT) {
+                if (attemptCount == MediaErrors.READ_ATTEMPT_COUNT) {
                     throw new DamagedDataException("cannot read path=" + path + " at position=" + position, e);
                 }
             }

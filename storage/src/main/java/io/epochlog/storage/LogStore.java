@@ -74,4 +74,7 @@ public interface LogStore {
 
     /** Returns how long the WAL write in progress has taken, or 0 if there is none. */
     long getWalStallMs();
+
+    /** Returns for how long the store has been unable to append, for any cause but a full disk, or 0. Call it regularly. */
+    long getAppendStallMs();
 }

@@ -4,7 +4,6 @@ import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -54,10 +53,7 @@ record MirroredRecord<T>(int magic, int formatVersion, Codec<T> codec) {
     }
 
     T readFile(Disk disk, String path) throws DamagedDataException, IOException {
-        try (DiskFile file = FileIo.openExisting(disk, path, false)) {
-            return decodeValue(
-                    FileIo.readOpenFile(file, path, ByteBuffer.allocate(Math.toIntExact(file.getSize())), 0), path);
-        }
+        return decodeValue(FileIo.readFile(disk, path), path);
     }
 
     void writeFile(Disk disk, String path, T value) throws IOException {

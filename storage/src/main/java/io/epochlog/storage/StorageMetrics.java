@@ -11,6 +11,7 @@ final class StorageMetrics {
     final Metrics.Counter adoptedBytes;
     final Metrics.Counter discardedBytes;
     final Metrics.Counter failedWrites;
+    final Metrics.Counter restoredFiles;
     final Metrics.Counter segmentReads;
     final Metrics.Counter transientReadFailures;
     final Metrics.Counter segmentTruncations;
@@ -34,6 +35,9 @@ final class StorageMetrics {
                 "storage_adopted_bytes_total", "Bytes of large batches that stayed in their WAL file");
         discardedBytes = metrics.createCounter(
                 "storage_discarded_bytes_total", "Bytes freed inside extents that are still in use");
+        restoredFiles = metrics.createCounter(
+                "storage_restored_files_total",
+                "Files and directories that were deleted under the broker and restored");
         failedWrites = metrics.createCounter("storage_failed_writes_total", "Writes that failed and were retried");
         segmentReads = metrics.createCounter("storage_segment_reads_total", "Reads that missed the tail cache");
         transientReadFailures = metrics.createCounter(

@@ -43,7 +43,7 @@ public final class StoreInspector {
 
     private StoreInspector(Disk disk, StorageSettings settings) throws IOException {
         this.disk = disk;
-        identity = DataDirectory.readIdentity(disk);
+        identity = IdentityFiles.readIdentity(disk);
         loader = new StoreLoader(disk, identity, settings);
         segmentReader = new SegmentReader(disk, null, loader.listUnmovedExtents());
     }

@@ -5,8 +5,10 @@ import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,10 @@ final class WalFileSet {
     private int nextFileNumber;
     private long totalCapacityBytes;
     private boolean preallocating;
+    private long durableAddress;
+
+    /** The full files that the last check did not find. */
+    private List<WalFile> absentFiles = List.of();
 
     /** Whether the last checkpoint adopted files, so that the next ones will probably be written only once. */
     private boolean adopting;
@@ -61,13 +67,54 @@ final class WalFileSet {
             WalFile file = findOrAssignFile(address);
             DiskFile handle = openFile(file);
             long fileEndAddress = Math.min(endAddress, file.getEndAddress());
-            while (address < fileEndAddress) {
-                ByteBuffer slice = view.getSlice(address, fileEndAddress);
-                int length = slice.remaining();
-                handle.write(slice, file.getFilePosition(address));
-                address += length;
-            }
+            writeRange(handle, file, view, address, fileEndAddress);
+            address = fileEndAddress;
             FileIo.syncFile(handle, file.getPath());
+        }
+        durableAddress = endAddress;
+    }
+
+    /**
+     * Writes each file in use that is deleted or truncated again, and passes its path to {@code listener}. {@code view}
+     * holds all durable frames from {@code checkpointedAddress} on, and nothing reads the earlier ones.
+     */
+    void restoreLostFiles(CacheView view, long checkpointedAddress, Consumer<String> listener) throws IOException {
+        List<WalFile> newAbsentFiles = new ArrayList<>();
+        for (WalFile file : usedFiles) {
+            if (isComplete(file)) {
+                continue;
+            }
+            // A checkpoint moves an adopted file shortly before it releases it, so a full file gets a second check.
+            if (file.equals(usedFiles.getLast()) || absentFiles.contains(file)) {
+                restoreFile(file, view, checkpointedAddress);
+                listener.accept(file.getPath());
+            } else {
+                newAbsentFiles.add(file);
+            }
+        }
+        absentFiles = newAbsentFiles;
+    }
+
+    private boolean isComplete(WalFile file) throws IOException {
+        return FileIo.getFileSize(disk, file.getPath()) >= file.getFilePosition(file.getEndAddress());
+    }
+
+    /** The file appears with all its frames, because one without them would look like the end of the WAL. */
+    private void restoreFile(WalFile file, CacheView view, long checkpointedAddress) throws IOException {
+        long startAddress = Math.max(file.startAddress(), checkpointedAddress);
+        long endAddress = Math.min(file.getEndAddress(), durableAddress);
+        createFile(file, false, handle -> writeRange(handle, file, view, startAddress, endAddress));
+        // The open handle may belong to the deleted file.
+        currentFile = null;
+    }
+
+    private static void writeRange(DiskFile handle, WalFile file, CacheView view, long startAddress, long endAddress)
+            throws IOException {
+        for (long address = startAddress; address < endAddress; ) {
+            ByteBuffer slice = view.getSlice(address, endAddress);
+            int length = slice.remaining();
+            handle.write(slice, file.getFilePosition(address));
+            address += length;
         }
     }
 
@@ -86,11 +133,20 @@ final class WalFileSet {
         return usedFilesCopy;
     }
 
-    /** Forgets the files that {@code checkpoint} adopted, and recycles the others below it. */
+    /**
+     * Forgets the files that {@code checkpoint} adopted, and recycles the others below it. Deletion evidence: the checkpoint is
+     * durable, and so are the segments that hold these frames' batches.
+     */
     void releaseFiles(Checkpoint checkpoint) {
         for (Extent extent : checkpoint.newExtents()) {
             usedFiles.remove(extent.walFile());
             totalCapacityBytes -= extent.walFile().capacityBytes();
+            try {
+                // After a slow checkpoint's move, restoreLostFiles has written the file again.
+                disk.delete(extent.walFile().getPath());
+            } catch (IOException e) {
+                LOG.warn("Cannot delete path={}: {}", extent.walFile().getPath(), e.toString());
+            }
         }
         adopting = !checkpoint.newExtents().isEmpty();
         releaseFilesBelow(checkpoint.walCursor().address());
@@ -110,9 +166,12 @@ final class WalFileSet {
             }
         }
         if (freeFiles.isEmpty()) {
-            addFreeFile(createFile(planFile(), adopting));
+            addFreeFile(createFile(planFile(), adopting, _ -> {}));
         }
         WalFile freeFile = freeFiles.getFirst();
+        if (!isComplete(freeFile)) {
+            createFile(freeFile, adopting, _ -> {});
+        }
         WalFile file = new WalFile(freeFile.number(), address, freeFile.capacityBytes());
         writeHeader(file);
         freeFiles.removeFirst();
@@ -167,7 +226,7 @@ final class WalFileSet {
         boolean sparse = adopting;
         threads.getMaintenanceThread().execute(() -> {
             try {
-                createFile(file, sparse);
+                createFile(file, sparse, _ -> {});
                 threads.getWalThread().execute(() -> addFreeFile(file));
             } catch (IOException e) {
                 LOG.warn("Cannot preallocate path={}: {}", file.getPath(), e.getMessage());
@@ -180,7 +239,7 @@ final class WalFileSet {
      * Writes every block once, so that later syncs need no file system journal commit. A {@code sparse} file gets only its
      * last block, because large frames amortize that commit. Runs on any thread.
      */
-    private WalFile createFile(WalFile file, boolean sparse) throws IOException {
+    private WalFile createFile(WalFile file, boolean sparse, ContentWriter contentWriter) throws IOException {
         String temporaryPath = file.getPath() + DataDirectory.TEMPORARY_SUFFIX;
         try {
             try (DiskFile handle = disk.openDirect(temporaryPath)) {
@@ -191,6 +250,7 @@ final class WalFileSet {
                     int length = Math.min(zeros.capacity(), file.capacityBytes() - written);
                     handle.write(zeros.slice(0, length), (long) Disk.BLOCK_SIZE + written);
                 }
+                contentWriter.writeContent(handle);
                 FileIo.syncFile(handle, temporaryPath);
             }
             disk.rename(temporaryPath, file.getPath());
@@ -206,5 +266,9 @@ final class WalFileSet {
         return block.clear()
                 .put(WalFile.FORMAT.encodeValue(file, WalFile.HEADER_BYTES))
                 .clear();
+    }
+
+    private interface ContentWriter {
+        void writeContent(DiskFile handle) throws IOException;
     }
 }

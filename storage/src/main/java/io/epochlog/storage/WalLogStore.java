@@ -29,6 +29,7 @@ public final class WalLogStore implements LogStore {
     private final StoreState state;
     private final WalWriter wal;
     private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
+    private final AppendStallTracker stallTracker = new AppendStallTracker();
     private DirectoryIdentity identity;
 
     private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal) {
@@ -125,7 +126,7 @@ public final class WalLogStore implements LogStore {
         context.writeWithRetry(
                 context.threads().getMaintenanceThread(),
                 () -> {
-                    DirectoryIdentity.FORMAT.writeFile(context.disk(), DataDirectory.IDENTITY, registered);
+                    IdentityFiles.writeIdentity(context.disk(), registered);
                     return registered;
                 },
                 result -> {
@@ -220,6 +221,25 @@ public final class WalLogStore implements LogStore {
     @Override
     public long getWalStallMs() {
         return wal.getStallMs();
+    }
+
+    @Override
+    public long getAppendStallMs() {
+        // A full disk is reported separately, because its broker must stay live to serve reads and apply retention.
+        boolean backlogged = isBacklogged() && !isDiskFull();
+        return Math.max(
+                getWalStallMs(),
+                stallTracker.measureStallMs(context.loop().getMonotonicMs(), backlogged, wal.getAppendCount()));
+    }
+
+    /** Starts to look for deleted files, and to restore them. Call it once. */
+    public void startFileMonitors() {
+        DirectoryMonitor directoryMonitor = new DirectoryMonitor(context, journal, () -> identity);
+        LostSegmentMonitor segmentMonitor = new LostSegmentMonitor(context, journal);
+        context.loop().repeatEveryMs(DirectoryMonitor.CHECK_INTERVAL_MS, () -> {
+            directoryMonitor.startCheck();
+            segmentMonitor.startCheck();
+        });
     }
 
     private long getUnsyncedBytes() {

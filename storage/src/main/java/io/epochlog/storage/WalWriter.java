@@ -32,6 +32,7 @@ final class WalWriter {
     private @Nullable Frame openFrame;
     private WalCursor durableCursor;
     private long endAddress;
+    private long appendCount;
     private long incarnation;
     private long writeStartNanos = -1;
     private boolean commitOverdue;
@@ -78,6 +79,15 @@ final class WalWriter {
         return durableCursor.sequence() + frames.size();
     }
 
+    long getAppendCount() {
+        return appendCount;
+    }
+
+    /** Only the WAL thread may use the result. */
+    WalFileSet getFiles() {
+        return files;
+    }
+
     long getStallMs() {
         return writeStartNanos < 0 ? 0 : (context.loop().getMonotonicNanos() - writeStartNanos) / 1_000_000;
     }
@@ -87,6 +97,7 @@ final class WalWriter {
         appendBytes(WalFrames.encodeAppendHeader(
                 appendHeader, partitionId, highWatermark, appendTimeMs, batches.remaining()));
         commitTask.requestRun();
+        appendCount++;
         return appendBytes(batches);
     }
 

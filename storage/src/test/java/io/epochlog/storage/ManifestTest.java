@@ -211,7 +211,7 @@ class ManifestTest {
         try {
             return new ManifestReader(
                             fixture.disk,
-                            DataDirectory.readIdentity(fixture.disk).getChecksumSalt())
+                            IdentityFiles.readIdentity(fixture.disk).getChecksumSalt())
                     .readCheckpoint();
         } catch (DamagedDataException e) {
             throw new AssertionError(e);

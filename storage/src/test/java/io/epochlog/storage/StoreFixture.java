@@ -231,7 +231,7 @@ final class StoreFixture implements StorageListener {
     /** Returns the directory as a start-up would find it. */
     StoreLoader loadDirectory() {
         try {
-            return new StoreLoader(disk, DataDirectory.readIdentity(disk), settings);
+            return new StoreLoader(disk, IdentityFiles.readIdentity(disk), settings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

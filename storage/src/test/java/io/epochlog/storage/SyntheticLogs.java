@@ -40,7 +40,7 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
         List<StoreLoader> loaders = new ArrayList<>();
         Map<PartitionId, List<EpochEntry>> histories = new HashMap<>();
         for (Disk disk : disks) {
-            loaders.add(new StoreLoader(disk, DataDirectory.readIdentity(disk), SETTINGS));
+            loaders.add(new StoreLoader(disk, IdentityFiles.readIdentity(disk), SETTINGS));
             for (LogState log : loaders.getLast().getState().getLogs()) {
                 Invariants.checkState(
                         log.getLogEndOffset() == 0,

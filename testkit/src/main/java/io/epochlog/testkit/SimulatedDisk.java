@@ -103,6 +103,18 @@ public final class SimulatedDisk implements Disk {
         handleContentReplaced();
     }
 
+    /** Durably deletes a file or a whole directory, as another program would. Open files stay usable. */
+    public void deleteTree(String root) {
+        syncedDataLost = true;
+        for (String path : List.copyOf(tree.getEntries().descendingKeySet())) {
+            if (path.equals(root) || path.startsWith(root + "/")) {
+                tree.moveInode(Objects.requireNonNull(tree.getEntries().get(path)), path, null);
+                tree.syncDirectory(DirectoryTree.getParent(path));
+            }
+        }
+        recomputeUsedBytes();
+    }
+
     public void flipBit(String path, long bitIndex) {
         syncedDataLost = true;
         Objects.requireNonNull(tree.getEntries().get(path), path).flipBit(bitIndex);

@@ -7,8 +7,8 @@ public interface BrokerDiskStatus {
     /** Returns a position that the disk will be at or past after any crash. */
     WalPosition getDurableWalPosition();
 
-    /** Returns how long the WAL write in progress has taken, or 0 if there is none. */
-    long getWalStallMs();
+    /** Returns for how long the broker has been unable to append, for any cause but a full disk, or 0. */
+    long getAppendStallMs();
 
     /** Returns whether the broker refuses records for lack of space. */
     boolean isDiskFull();

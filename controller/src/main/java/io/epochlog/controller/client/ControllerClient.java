@@ -227,7 +227,7 @@ public final class ControllerClient implements ControllerChannel {
                     runtime.loop().getMonotonicMs(),
                     replica.getReceivedIndex(),
                     diskStatus.getDurableWalPosition(),
-                    diskStatus.getWalStallMs(),
+                    diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull()));
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(

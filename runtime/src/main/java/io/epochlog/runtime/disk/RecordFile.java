@@ -75,6 +75,12 @@ public final class RecordFile<T> implements Closeable {
                 position += FRAME_BYTES + length;
             }
             return position >= durableBytes;
+        } catch (IOException e) {
+            // Otherwise one bad sector would stop every start, although other nodes hold the content.
+            if (MediaErrors.isMediaError(e)) {
+                return false;
+            }
+            throw e;
         }
     }
 
@@ -137,9 +143,22 @@ public final class RecordFile<T> implements Closeable {
     private static ByteBuffer readBytes(DiskFile file, long position, int length) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(length);
         for (int offset = 0; offset < length; offset += MAX_TRANSFER_BYTES) {
-            file.read(bytes.slice(offset, Math.min(MAX_TRANSFER_BYTES, length - offset)), position + offset);
+            readWithRetry(file, bytes.slice(offset, Math.min(MAX_TRANSFER_BYTES, length - offset)), position + offset);
         }
         return bytes;
+    }
+
+    private static void readWithRetry(DiskFile file, ByteBuffer target, long position) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                file.read(target.clear(), position);
+                return;
+            } catch (IOException e) {
+                if (attemptCount == MediaErrors.READ_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static int computeChecksum(long position, ByteBuffer bytes) {

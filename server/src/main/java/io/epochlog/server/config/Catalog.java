@@ -338,7 +338,7 @@ public final class Catalog {
                 "controller.disk.stall.timeout.ms",
                 "walStallTimeoutMs",
                 createMillis(200),
-                "How long one sync may take before its broker counts as failed.");
+                "How long a broker may be unable to append before it counts as failed. A checkpoint gets 1.5 s more.");
         Section balance = new Section(ControllerSettings.DEFAULTS.leaderBalance());
         balance.expose(
                 "controller.leader.return.delay.ms",

@@ -30,6 +30,8 @@ public final class MonitoringServer {
     /** Null while the node recovers, which blocks the state thread. */
     private volatile @Nullable BooleanSupplier readiness;
 
+    private volatile @Nullable BooleanSupplier servingCheck;
+
     private MonitoringServer(EventLoop stateLoop, PrometheusMetrics metrics, HttpServer server) {
         this.stateLoop = stateLoop;
         this.metrics = metrics;
@@ -57,7 +59,9 @@ public final class MonitoringServer {
     }
 
     /** Ends the recovery phase. {@code isReady} is evaluated on the state thread. */
-    public void markStarted(BooleanSupplier isReady) {
+    public void markStarted(BooleanSupplier isServing, BooleanSupplier canAppend) {
+        BooleanSupplier isReady = () -> isServing.getAsBoolean() && canAppend.getAsBoolean();
+        servingCheck = isServing;
         metrics.registerGauge("ready", "1 while /health/ready answers 200.", () -> isReady.getAsBoolean() ? 1 : 0);
         readiness = isReady;
     }
@@ -84,8 +88,11 @@ public final class MonitoringServer {
                             metrics.formatMetrics(gauges, families));
                 }
                 case "/health/live" -> sendHealth(exchange, "live", isReady == null || queryState(() -> true, false));
-                case "/health/ready" ->
-                    sendHealth(exchange, "ready", isReady != null && queryState(isReady::getAsBoolean, false));
+                case "/health/ready" -> {
+                    BooleanSupplier check =
+                            "exclude=appends".equals(exchange.getRequestURI().getQuery()) ? servingCheck : isReady;
+                    sendHealth(exchange, "ready", check != null && queryState(check::getAsBoolean, false));
+                }
                 default -> sendText(exchange, 404, "paths: /metrics /health/live /health/ready");
             }
         }

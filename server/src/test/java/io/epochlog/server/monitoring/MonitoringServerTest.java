@@ -42,7 +42,7 @@ class MonitoringServerTest {
                 "on_state_thread",
                 "Test.",
                 () -> Thread.currentThread().getName().equals("state") ? 1 : 0);
-        server.markStarted(() -> true);
+        server.markStarted(() -> true, () -> true);
 
         assertThat(getPath("/metrics").body())
                 .contains("epochlog_events_total 3.0", "epochlog_on_state_thread 1.0", "jvm_memory_used_bytes")
@@ -84,9 +84,12 @@ class MonitoringServerTest {
     void reportsHealthDuringRecoveryServiceAndStall() throws Exception {
         assertThat(getPath("/health/live").statusCode()).isEqualTo(200);
         assertThat(getPath("/health/ready").statusCode()).isEqualTo(503);
-        server.markStarted(() -> false);
+        server.markStarted(() -> true, () -> false);
         assertThat(getPath("/health/ready").statusCode()).isEqualTo(503);
-        server.markStarted(() -> true);
+        assertThat(getPath("/health/ready?exclude=appends").statusCode()).isEqualTo(200);
+        server.markStarted(() -> false, () -> true);
+        assertThat(getPath("/health/ready").statusCode()).isEqualTo(503);
+        server.markStarted(() -> true, () -> true);
         assertThat(getPath("/health/ready").statusCode()).isEqualTo(200);
 
         CompletableFuture<Void> stallEnd = new CompletableFuture<>();

@@ -65,6 +65,10 @@ enum Mutation {
     R14_DAMAGE_CUTS_LOG(
             Patch.overrideResult("storage.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
             Patch.overrideResult("storage.WalPartitionLog#discardDamagedSuffix -> isRangeRepairEnabled", false)),
+    DELETED_FILES_ARE_NOT_RESTORED(
+            Patch.replaceCall("broker.BrokerNode#start -> startFileMonitors", (code, _) -> code.pop())),
+    UNREADABLE_RAFT_LOG_STOPS_THE_START(
+            Patch.overrideResult("runtime.disk.RecordFile#readRecords -> isMediaError", false)),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
             Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
     DEDUPLICATION_BY_SEQUENCE_ALONE(

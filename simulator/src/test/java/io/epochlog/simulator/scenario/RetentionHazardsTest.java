@@ -118,7 +118,9 @@ final class RetentionHazardsTest {
         scenario.startBrokers(C);
         scenario.awaitLog("1:[0,2000)", A, B, C);
 
-        assertThat(readStamps(C).getLast()).isEqualTo(readStamps(A).getLast());
+        assertThat(readStamps(A).stream().distinct()).hasSizeGreaterThan(100);
+        assertThat(readStamps(B)).isEqualTo(readStamps(A));
+        assertThat(readStamps(C)).isEqualTo(readStamps(A));
     }
 
     @Test

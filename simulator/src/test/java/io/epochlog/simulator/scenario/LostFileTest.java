@@ -1,0 +1,121 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that are deleted under a running broker, cannot be written, or cannot be read at its start. */
+final class LostFileTest {
+    private final ClusterScenario scenario = new ClusterScenario();
+    private final SimulatedDisk disk = scenario.getNode(A).getDisk();
+
+    /** The records fill the tail cache several times, so that the first are only in segments. */
+    @BeforeEach
+    void fillSegments() {
+        commitBatches(100);
+    }
+
+    /** No replica can repair another here, so only what each broker restores from memory survives. */
+    @ParameterizedTest
+    @ValueSource(strings = {"wal", "identity", "manifest.0 manifest.1", "quarantine"})
+    void pathsDeletedOnEveryBrokerAreRestoredFromMemory(String paths) {
+        for (int brokerId : List.of(A, B, C)) {
+            List.of(paths.split(" ", -1)).forEach(scenario.getNode(brokerId).getDisk()::deleteTree);
+        }
+        commitBatches(1);
+        scenario.runForMs(1_200);
+        commitBatches(1);
+        assertThat(paths.split(" ", -1)).allMatch(disk::exists);
+
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.startBrokers(A, B, C);
+
+        scenario.awaitLog("1:[0,1020)", A, B, C);
+        assertThat(scenario.cluster.getCount("storage_damage_detections_total")).isZero();
+    }
+
+    @Test
+    void deletedLogsDirectoryIsRepairedWithoutAnyReader() {
+        disk.deleteTree("logs");
+        commitBatches(100);
+        scenario.runForMs(3_000);
+
+        List.of(B, C, A).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.startBrokers(A);
+
+        scenario.awaitLog("1:[0,2000)", A);
+    }
+
+    @Test
+    void brokerThatCannotCheckpointStopsLeadingAndIsNotReady() throws IOException {
+        disk.deleteTree("logs");
+        disk.open("logs").close();
+        while (!scenario.getBroker(A).node().getStore().isBacklogged()) {
+            commitBatches(1);
+        }
+        long startMs = scenario.simulation.getNowMs();
+
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 10);
+        assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(5_000);
+        scenario.runForMs(20_000);
+        assertThat(scenario.getImage().findBroker(A).live()).isFalse();
+        assertThat(scenario.getBroker(A).node().canAppend()).isFalse();
+
+        disk.deleteTree("logs");
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getBroker(A).node().canAppend()).isTrue();
+    }
+
+    @Test
+    void brokerWithAFullDiskIsNotReady() {
+        disk.setCapacityBytes(disk.getUsedBytes() + 100_000);
+        scenario.runForMs(100);
+        commitBatches(1);
+        scenario.runForMs(100);
+
+        assertThat(scenario.getBroker(A).node().canAppend()).isFalse();
+    }
+
+    @Test
+    void emptiedDirectoryStopsTheProcess() {
+        disk.listDirectory("").forEach(disk::deleteTree);
+
+        assertThatThrownBy(() -> scenario.runForMs(1_000)).hasStackTraceContaining("emptied or unmounted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "manifest.0", "manifest", "wal/\\d", "metadata/"})
+    void brokerStartsAndRejoinsWithUnreadableFiles(String pathPrefix) {
+        scenario.getNode(A).kill();
+        List<String> paths = disk.listFiles("").stream()
+                .filter(path -> path.matches(pathPrefix + ".*"))
+                .toList();
+        assertThat(paths).isNotEmpty();
+        paths.forEach(path -> disk.getReadFaults().addUnreadableRange(path, 0, 512));
+
+        scenario.startBrokers(A);
+        disk.getReadFaults().clearUnreadableRanges();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.getNode(A).losePower();
+        scenario.startBrokers(A);
+
+        scenario.awaitLog("1:[0,1000)", B, A);
+    }
+
+    private void commitBatches(int batchCount) {
+        for (int index = 0; index < batchCount; index++) {
+            scenario.commitRecords(A, 10);
+        }
+    }
+}
