@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.io.IOException;
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -30,7 +31,7 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
         long endOffset = Math.min(chunks.get(count - 1).endOffset(), segment.endOffset());
         if (firstDamage != null) {
             throw new DamagedDataException(String.valueOf(firstDamage.getMessage()))
-                    .locateIn(segment, chunks.getFirst().baseOffset(), endOffset);
+                    .locateIn(segment, chunks.getFirst().baseOffset(), isFileShorterThan(chunks.getFirst().getEndPosition()) ? segment.endOffset() : endOffset);
         }
         return new IntactChunks(
                 endOffset,
@@ -38,6 +39,14 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
                         .limit(count)
                         .mapToLong(SegmentIndex.Entry::batchBytes)
                         .sum());
+    }
+
+    private boolean isFileShorterThan(long sizeBytes) {
+        try {
+            return FileIo.getFileSize(reader.getDisk(), segment.getPath(partitionId)) < sizeBytes;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Returns null after a read error, which says nothing about the chunk that causes it. */

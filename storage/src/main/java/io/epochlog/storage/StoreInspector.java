@@ -97,6 +97,10 @@ public final class StoreInspector {
             for (int position = 0;
                     position < batches.limit();
                     position += BatchHeader.getBatchSize(batches, position)) {
+                // Replay keeps the damaged batches of a salvaged WAL frame in the cache.
+                if (!BatchHeader.isIntactBatch(batches, position)) {
+                    throw new IOException("cannot read offset=" + BatchHeader.getBaseOffset(batches, position) + ": the batch fails its CRC");
+                }
                 if (!visitor.test(batches.slice(position, BatchHeader.getBatchSize(batches, position)))) {
                     return;
                 }

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
@@ -149,6 +150,34 @@ class RangeRepairTest {
         first.getLog().advanceLogStart(13);
         replicas.awaitIntactLog(0);
         assertIntactWithoutPeers();
+    }
+
+    @Test
+    void oneReadStartsRepairOfWholeMissingSegmentInBoundedSteps() throws IOException {
+        ReplicatedStores large = new ReplicatedStores(1, 2, StorageSettings.DEFAULTS);
+        large.commitEpoch(1, 1_200, 20_000);
+        large.evictCaches();
+        StoreFixture fixture = large.getStore(0);
+        deleteFiles(fixture, ".segment");
+        fixture.readFrom(fixture.getLog(), 0);
+        fixture.waitUntil(() -> large.countDamagedRanges(0) == 0);
+        assertThat(fixture.getCount("repairs")).isEqualTo(2);
+        assertThat(fixture.readLog(fixture.getLog()).equals(large.batches)).isTrue();
+    }
+
+    @Test
+    void repairsSegmentOfFormatOneAfterUpgrade() throws IOException {
+        ReplicatedStores upgraded = new ReplicatedStores(1, 3, StorageSettings.TINY, FeatureVersion.V1);
+        upgraded.commitEpoch(1, BATCH_COUNT, 40);
+        upgraded.evictCaches();
+        for (int index = 0; index < 3; index++) {
+            upgraded.flipTwoBits(index, 10 + index, VALUE_BIT);
+        }
+        upgraded.getStore(0).simulation.runForMs(5_000);
+        assertThat(upgraded.getStore(0).getCount("scrub_passes")).isZero();
+        assertThat(upgraded.getStore(0).disk.exists("scrub")).isFalse();
+        upgraded.stores.forEach(fixture -> fixture.store.raiseFeatureVersion(FeatureVersion.V2));
+        upgraded.awaitIntactLogs();
     }
 
     @Test

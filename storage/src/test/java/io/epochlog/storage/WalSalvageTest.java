@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.disk.Disk;
@@ -48,6 +49,14 @@ class WalSalvageTest {
         }
         replicas.restartAll();
         replicas.awaitIntactLogs();
+    }
+
+    @Test
+    void inspectorDoesNotReturnDamagedBatch() throws IOException {
+        ReplicatedStores replicas = createStores(1);
+        overwriteBatch(replicas, 0, 1, 70, 30);
+        StoreInspector inspector = StoreInspector.open(replicas.getStore(0).disk, StorageSettings.TINY);
+        assertThatThrownBy(() -> inspector.visitBatches(StoreFixture.PARTITION, 0, _ -> true)).hasMessageContaining("cannot read offset=1");
     }
 
     @Test

@@ -37,10 +37,6 @@ class ReplicaDamageTest {
     void losesNoRecord() throws Exception {
         LocalCluster cluster = fixture.getCluster();
         String topic = fixture.getClients().createTopic("charges", 1);
-        // A new broker checkpoints once. After that, this test's few records stay in the WAL.
-        ClusterControl.waitUntil(
-                "the first checkpoints",
-                () -> !readMetrics("storage_checkpoints_total").contains(0L));
         try (KafkaProducer<String, String> producer = fixture.getClients().createProducer(Map.of("linger.ms", 0))) {
             for (int offset = 0; offset < RECORD_COUNT; offset++) {
                 producer.send(new ProducerRecord<>(topic, "key", formatValue(offset)))
