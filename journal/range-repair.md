@@ -38,6 +38,13 @@ Wrong guess: requiring that such a copy matches the producer fields in the index
 loss it is missing exactly where it cannot be rebuilt, and the test in which each batch has one copy recovered only a third
 of the chunk. Without an index entry, the chunk must now be complete and contain a batch that fails its CRC.
 
+The simulator then found a second defect, in 1 of 293 seeds with this fault made frequent: the index is lost, and the second
+batch of a file has a flipped base offset. Nothing confirms the first batch's offset. Salvage now first locates a single
+flipped bit from the chunk's checksum, which confirms every other batch.
+
+With repair reverted, the simulator found the loss in 1 of 300 seeds, because most runs include a disk loss that rules out
+damage on all brokers. Giving the fault to every run that allows it raised that to 17 of 300.
+
 ## Damage above the high watermark
 
 R14 says that it follows R2, and that a source must hold the range committed. Taken literally, this loses records. All

@@ -43,7 +43,11 @@ final class ReplicaDamage {
     ReplicaDamage(SimulatedCluster cluster, List<FaultKind> kinds) {
         this.cluster = cluster;
         random = cluster.getSimulation().getRandom();
-        enabled = Collections.disjoint(kinds, CONFLICTING_KINDS);
+        enabled = isCompatibleWith(kinds);
+    }
+
+    static boolean isCompatibleWith(List<FaultKind> kinds) {
+        return Collections.disjoint(kinds, CONFLICTING_KINDS);
     }
 
     void damageAllBrokers() {

@@ -140,6 +140,11 @@ public final class SeedRun {
         if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) {
             kinds.remove(FaultKind.CONTROLLER_RESTORE);
         }
+        // Few runs allow this fault, so all of them get it.
+        kinds.remove(FaultKind.DAMAGE_ON_ALL_BROKERS);
+        if (ReplicaDamage.isCompatibleWith(kinds)) {
+            kinds.add(FaultKind.DAMAGE_ON_ALL_BROKERS);
+        }
         return kinds;
     }
 

@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
-import java.io.IOException;
 import io.epochlog.metadata.PartitionId;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,10 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
         long endOffset = Math.min(chunks.get(count - 1).endOffset(), segment.endOffset());
         if (firstDamage != null) {
             throw new DamagedDataException(String.valueOf(firstDamage.getMessage()))
-                    .locateIn(segment, chunks.getFirst().baseOffset(), isFileShorterThan(chunks.getFirst().getEndPosition()) ? segment.endOffset() : endOffset);
+                    .locateIn(
+                            segment,
+                            chunks.getFirst().baseOffset(),
+                            isFileShorterThan(chunks.getFirst().getEndPosition()) ? segment.endOffset() : endOffset);
         }
         return new IntactChunks(
                 endOffset,

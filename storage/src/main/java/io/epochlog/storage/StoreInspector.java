@@ -99,7 +99,8 @@ public final class StoreInspector {
                     position += BatchHeader.getBatchSize(batches, position)) {
                 // Replay keeps the damaged batches of a salvaged WAL frame in the cache.
                 if (!BatchHeader.isIntactBatch(batches, position)) {
-                    throw new IOException("cannot read offset=" + BatchHeader.getBaseOffset(batches, position) + ": the batch fails its CRC");
+                    throw new IOException("cannot read offset=" + BatchHeader.getBaseOffset(batches, position)
+                            + ": the batch fails its CRC");
                 }
                 if (!visitor.test(batches.slice(position, BatchHeader.getBatchSize(batches, position)))) {
                     return;

@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;

@@ -29,15 +29,15 @@ final class ReplicatedStores {
     boolean discardsSuffix;
 
     ReplicatedStores(long seed, int storeCount, StorageSettings settings) {
- this(seed, storeCount, settings, FeatureVersion.LATEST);
- }
+        this(seed, storeCount, settings, FeatureVersion.LATEST);
+    }
 
- ReplicatedStores(long seed, int storeCount, StorageSettings settings, int featureVersion) {
+    ReplicatedStores(long seed, int storeCount, StorageSettings settings, int featureVersion) {
         Simulation simulation = new Simulation(seed);
         for (int index = 0; index < storeCount; index++) {
             StoreFixture fixture = new StoreFixture(simulation, index, settings);
             fixture.featureVersion = featureVersion;
- fixture.openStore();
+            fixture.openStore();
             stores.add(fixture);
         }
     }

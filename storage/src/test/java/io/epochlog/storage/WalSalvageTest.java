@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
@@ -56,7 +56,8 @@ class WalSalvageTest {
         ReplicatedStores replicas = createStores(1);
         overwriteBatch(replicas, 0, 1, 70, 30);
         StoreInspector inspector = StoreInspector.open(replicas.getStore(0).disk, StorageSettings.TINY);
-        assertThatThrownBy(() -> inspector.visitBatches(StoreFixture.PARTITION, 0, _ -> true)).hasMessageContaining("cannot read offset=1");
+        assertThatThrownBy(() -> inspector.visitBatches(StoreFixture.PARTITION, 0, _ -> true))
+                .hasMessageContaining("cannot read offset=1");
     }
 
     @Test
