@@ -1,5 +1,9 @@
 package io.epochlog.systemtests;
 
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +37,20 @@ class JavaClientTest {
     static final ClusterFixture CLUSTER = new ClusterFixture();
 
     private final StockClients clients = CLUSTER.getClients();
+
+    @Test
+    void producerContinuesAfterItsTopicIsRecreated() throws Exception {
+        String topic = clients.createTopic("recreated-while-producing", 1);
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of());
+                Admin admin = clients.createAdmin()) {
+            producer.send(new ProducerRecord<>(topic, "key", "old")).get();
+            admin.deleteTopics(List.of(topic)).all().get();
+            clients.createTopic(topic, 1);
+            CLUSTER.refreshBrokerMetadata();
+            assertThat(producer.send(new ProducerRecord<>(topic, "key", "new")).get().offset()).isZero();
+        }
+        assertThat(clients.readTopic(topic)).extracting(LogRecord::value).containsExactly("new");
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"classic", "consumer"})

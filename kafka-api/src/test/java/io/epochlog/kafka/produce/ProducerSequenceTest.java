@@ -1,5 +1,6 @@
 package io.epochlog.kafka.produce;
 
+import io.epochlog.testkit.SimulatedDisk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,7 +42,7 @@ class ProducerSequenceTest {
     private int otherSequence;
 
     @Test
-    void appendsNextSequenceWithoutComparing() {
+    void appendsEqualContentUnderNextSequence() {
         assertResult(0, 0, "a", "0");
         assertResult(0, 1, "a", "1");
         assertThat(readValues()).isEqualTo("aa");
@@ -403,6 +404,40 @@ class ProducerSequenceTest {
         assertThat(receiveResult())
                 .as("offset of another producer, which does not wait")
                 .isEqualTo("1");
+    }
+
+    @Test
+    void answersRetriablyWhileTheOriginalIsUnreadable() {
+        assertResult(0, 0, "a", "0");
+        appendOtherRecords(100);
+        SimulatedDisk disk = cluster.simulation.getNode(leaderId).getDisk();
+        disk.listFiles("logs").stream()
+                .filter(path -> path.endsWith(".segment"))
+                .forEach(path -> disk.getReadFaults().addUnreadableRange(path, 0, disk.getFileSize(path)));
+        long endOffset = getLog().getLogEndOffset();
+        assertResult(0, 0, "a", RETRY);
+        assertThat(getLog().getLogEndOffset()).isEqualTo(endOffset);
+        disk.getReadFaults().clearUnreadableRanges();
+        cluster.simulation.runForMs(5_000);
+        assertResult(0, 0, "a", "0");
+    }
+
+    @Test
+    void timesOutStalledComparisonWhileOtherProducersContinue() {
+        assertResult(0, 0, "a", "0");
+        appendOtherRecords(100);
+        SimulatedDisk disk = cluster.simulation.getNode(leaderId).getDisk();
+        disk.getReadFaults().failNextOpens(Integer.MAX_VALUE);
+        sendBatch(1, 0, "b");
+        sendBatch(1, 1, "c");
+        cluster.simulation.runForMs(100);
+        appendOtherRecords(1);
+        assertThat(receiveResult()).isEqualTo(RETRY);
+        assertThat(receiveResult()).isEqualTo(RETRY);
+        long endOffset = getLog().getLogEndOffset();
+        sendBatch(1, 0, "b");
+        disk.getReadFaults().failNextOpens(0);
+        assertThat(receiveResult()).isEqualTo("" + endOffset);
     }
 
     @Test
