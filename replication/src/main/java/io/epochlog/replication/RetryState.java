@@ -25,8 +25,8 @@ final class RetryState {
     /** Retriable refusals that no lower batch has followed, ascending. */
     private final List<Refusal> refusals = new ArrayList<>();
 
-    /** The producer epoch in which a batch with this match, which names a stored batch, first failed. */
-    private final SequencedMap<BatchMatch, Short> failedCopyEpochs = new LinkedHashMap<>();
+    /** The last batch that failed with this match, which names a stored record. */
+    private final SequencedMap<BatchMatch, Refusal> failedCopies = new LinkedHashMap<>();
 
     /** The end of the appended batches whose last answer was an error, or -1. */
     private long undecidedEndOffset = -1;
@@ -65,6 +65,7 @@ final class RetryState {
 
     void clearRefusals() {
         refusals.clear();
+        failedCopies.clear();
     }
 
     /** Follows {@link #removeRefusalsFrom}. The lowest batches are kept, because the client retries those first. */
@@ -124,24 +125,25 @@ final class RetryState {
                 || (failedChecksums.size() < MAX_RENUMBERED_BATCH_COUNT && failedChecksums.add(checksum));
     }
 
-    /** Returns whether a batch with this match has failed in another epoch, which the client has left. */
-    boolean hasFailedCopy(BatchMatch match, short epoch) {
-        return failedCopyEpochs.getOrDefault(match, epoch) != epoch;
+    /** Returns whether a batch with this match has failed on this connection, in an epoch that the client has left. */
+    boolean hasFailedCopy(BatchMatch match, ProducerBatch batch, long batchConnectionId) {
+        Refusal failure = failedCopies.get(match);
+        return failure != null && failure.batch().epoch() != batch.epoch() && failure.connectionId() == batchConnectionId;
     }
 
     /** The client can leave {@code epoch} for this failure, and renumber its first batch without reading that answer. */
     void addLaterFailure(short epoch) {
         laterFailureEpoch = epoch;
-        failedCopyEpochs.values().removeIf(failureEpoch -> failureEpoch == epoch);
+        failedCopies.values().removeIf(failure -> failure.batch().epoch() == epoch);
     }
 
-    void addFailedCopy(BatchMatch match, short epoch) {
-        if (epoch == laterFailureEpoch) {
+    void addFailedCopy(BatchMatch match, ProducerBatch batch, long batchConnectionId) {
+        if (batch.epoch() == laterFailureEpoch) {
             return;
         }
-        failedCopyEpochs.putIfAbsent(match, epoch);
-        if (failedCopyEpochs.size() > MAX_ENTRY_COUNT) {
-            failedCopyEpochs.pollFirstEntry();
+        failedCopies.put(match, new Refusal(batch, batchConnectionId));
+        if (failedCopies.size() > MAX_ENTRY_COUNT) {
+            failedCopies.pollFirstEntry();
         }
     }
 

@@ -100,7 +100,7 @@ final class SequencePolicy {
         }
     }
 
-    /** Call when batches can be refused without reaching this policy. */
+    /** Call when batches can be refused without reaching this policy, or final errors are replaced by retriable ones. */
     void clearRefusals() {
         statesByProducerId.values().forEach(RetryState::clearRefusals);
     }
@@ -161,14 +161,14 @@ final class SequencePolicy {
      * and starts another epoch, so the same content after that is new; failing it again would never end.
      */
     private Decision decidePossibleCopy(Attempt attempt, SequenceCheck check, BatchMatch match) {
-        short epoch = attempt.header().epoch();
-        if (attempt.state().hasFailedCopy(match, epoch)) {
+        long connectionId = attempt.waiting().connectionId();
+        if (attempt.state().hasFailedCopy(match, attempt.header(), connectionId)) {
             return decideNewRecords(attempt, check);
         }
         Decision decision = failBatch(attempt, Status.CONFLICT);
         // A later batch can be renumbered again, for the failure of an earlier one, before its own answer is read.
         if (decision instanceof Decision.Fail && attempt.header().firstSequence() == 0) {
-            attempt.state().addFailedCopy(match, epoch);
+            attempt.state().addFailedCopy(match, attempt.header(), connectionId);
         }
         return decision;
     }

@@ -241,6 +241,22 @@ class ProducerSequenceTest {
     }
 
     @Test
+    void failsRenumberedBatchAgainIfItsErrorMayNotHaveArrived() {
+        assertResult(0, 0, "a", "0");
+        assertResult(1, 0, "a", FAIL);
+        reconnectClient();
+        cluster.simulation.getNode(3).pause();
+        cluster.connectClient(leaderId).sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 1)));
+        sendBatch(2, 0, "a");
+        cluster.simulation.runForMs(50);
+        cluster.simulation.getNode(3).kill();
+        assertThat(receiveResult()).isEqualTo(UNDECIDED);
+        cluster.simulation.runForMs(3_000);
+        assertResult(3, 0, "a", FAIL);
+        assertThat(readValues()).isEqualTo("a");
+    }
+
+    @Test
     void failsBatchFromSkippedRange() {
         assertResult(0, 0, "a", "0");
         assertResults(0, 2, "c", RETRY, "1");
