@@ -128,7 +128,9 @@ final class RetryState {
     /** Returns whether a batch with this match has failed on this connection, in an epoch that the client has left. */
     boolean hasFailedCopy(BatchMatch match, ProducerBatch batch, long batchConnectionId) {
         Refusal failure = failedCopies.get(match);
-        return failure != null && failure.batch().epoch() != batch.epoch() && failure.connectionId() == batchConnectionId;
+        return failure != null
+                && failure.batch().epoch() != batch.epoch()
+                && failure.connectionId() == batchConnectionId;
     }
 
     /** The client can leave {@code epoch} for this failure, and renumber its first batch without reading that answer. */

@@ -1,9 +1,5 @@
 package io.epochlog.systemtests;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,7 +43,10 @@ class JavaClientTest {
             admin.deleteTopics(List.of(topic)).all().get();
             clients.createTopic(topic, 1);
             CLUSTER.refreshBrokerMetadata();
-            assertThat(producer.send(new ProducerRecord<>(topic, "key", "new")).get().offset()).isZero();
+            assertThat(producer.send(new ProducerRecord<>(topic, "key", "new"))
+                            .get()
+                            .offset())
+                    .isZero();
         }
         assertThat(clients.readTopic(topic)).extracting(LogRecord::value).containsExactly("new");
     }

@@ -1,6 +1,5 @@
 package io.epochlog.kafka.produce;
 
-import io.epochlog.testkit.SimulatedDisk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +7,9 @@ import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.testkit.SimulatedDisk;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -424,6 +425,7 @@ class ProducerSequenceTest {
 
     @Test
     void answersRetriablyWhileTheOriginalIsUnreadable() {
+        cluster.getBroker(leaderId).store().raiseFeatureVersion(FeatureVersion.V2);
         assertResult(0, 0, "a", "0");
         appendOtherRecords(100);
         SimulatedDisk disk = cluster.simulation.getNode(leaderId).getDisk();

@@ -254,9 +254,11 @@ public final class ProducerActor extends ClientActor {
             return copy;
         }
 
-        boolean canFailWith(Errors error, long logStartOffset) {
+        boolean canFailWith(Errors error, long logStartOffset, long brokerTimeMs) {
             return switch (error) {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
+                case INVALID_TIMESTAMP ->
+                    content[0].timestamp() - brokerTimeMs > topic.config().getMaxTimestampAheadMs();
                 // Deleted records cannot be compared with reused or possibly renumbered sequences.
                 case INVALID_RECORD ->
                     overtaken || renumbered || (logStartOffset > 0 && (sequenceReused || producerEpoch > 0));
@@ -296,7 +298,10 @@ public final class ProducerActor extends ClientActor {
             } else if (!isSuccess(error)
                     && !RETRIABLE_ERRORS.contains(error)
                     && pendingBatches.contains(batch)
-                    && !batch.canFailWith(error, committed.getHighestLogStartOffset())) {
+                    && !batch.canFailWith(
+                            error,
+                            committed.getHighestLogStartOffset(),
+                            broker.runtime().loop().getWallClockMs())) {
                 throw committed.createViolation(
                         "P4",
                         "error=" + error + " for sequence=" + batch.firstSequence + " of " + ProducerActor.this
