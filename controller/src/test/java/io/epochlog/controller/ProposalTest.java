@@ -108,7 +108,7 @@ class ProposalTest {
         sendProposal(2, new PartitionProposal.HandOver(partitionId, 1, false));
         for (int index = 0; index < 40; index++) {
             assertThat(cluster.sendRequest(new ControllerRequest.AllocateProducerIds()))
-                    .isEqualTo(new ControllerReply.ProducerIdBlock(index * 1_000L, 1_000));
+                    .isEqualTo(new ControllerReply.ProducerIdBlock(index * 4_000_000L, 4_000_000));
         }
         TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).losePower());
         TestCluster.CONTROLLER_IDS.forEach(cluster::startController);

@@ -217,6 +217,10 @@ final class CoordinatorFixture {
         return image;
     }
 
+    public void awaitStableMetadata(Runnable task) {
+        task.run();
+    }
+
     public void addMetadataListener(Consumer<MetadataUpdate> listener) {
         metadataListener = listener;
     }

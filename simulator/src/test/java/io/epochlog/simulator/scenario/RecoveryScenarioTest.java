@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -343,6 +344,7 @@ final class RecoveryScenarioTest {
     }
 
     @Test
+    @Tag("long")
     void interruptedRecoveryIsRepeatedOnAnyController() {
         scenario.commitRecords(A, 10);
         scenario.cluster.restoreControllers(Map.of());
