@@ -187,6 +187,7 @@ final class OffsetsLogWriter {
             compaction.startOffset = Math.min(compaction.startOffset, baseOffset);
             if (!compaction.remainingEntries.hasNext() && !compaction.remainingOffsets.hasNextBlock()) {
                 compactedSizeBytes = compaction.copiedBytes;
+                // Deletion evidence: every live record now has a committed copy at or after this offset.
                 log.advanceLogStart(compaction.startOffset);
                 logSizeBytes -= compaction.obsoleteSizeBytes;
                 compaction = null;

@@ -155,6 +155,10 @@ final class Follower implements Role {
         return batch != null && BatchHeader.getBaseOffset(batch, batch.position()) != offset;
     }
 
+    /**
+     * Deletion evidence: a leader whose epoch start is committed lacks the records after {@code position}. It holds every
+     * committed record, unless an election was forced.
+     */
     private void truncateLog(LogPosition position) {
         if (position.offset() < log.getHighWatermark()) {
             if (!mayTruncateCommitted()) {

@@ -380,7 +380,10 @@ final class Leader implements Role, PartitionLeader {
         leaderSet.handleEpochStart(this);
     }
 
-    /** Keeps the records that an operator deleted invisible, also while a new leader's high watermark is below them. */
+    /**
+     * Keeps the records that an operator deleted invisible, also while a new leader's high watermark is below them. Deletion
+     * evidence: the offset is in stable metadata, and the controller took it only from the leader that had committed it.
+     */
     private void removeDeletedRecords() {
         advanceLogStart(Math.min(minLogStartOffset, log.getHighWatermark()));
     }

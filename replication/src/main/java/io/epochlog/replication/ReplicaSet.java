@@ -205,10 +205,13 @@ final class ReplicaSet {
         context.controller().awaitStableMetadata(() -> deleteLogIfUnused(partitionId));
     }
 
+    /** Deletion evidence (R12): the topic's removal, or an assignment without this broker. An unknown topic is neither. */
     private void deleteLogIfUnused(PartitionId partitionId) {
-        PartitionState state = context.controller().getImage().findPartition(partitionId);
+        MetadataImage image = context.controller().getImage();
+        PartitionState state = image.findPartition(partitionId);
+        boolean removed = state == null ? image.isTopicDeleted(partitionId.topicId()) : !isAssignedHere(state);
         Replica replica = replicas.get(partitionId);
-        if (!closed && (state == null || !isAssignedHere(state)) && (replica == null || replica.getRole() == null)) {
+        if (!closed && removed && (replica == null || replica.getRole() == null)) {
             replicas.remove(partitionId);
             context.store().deleteLog(partitionId);
         }

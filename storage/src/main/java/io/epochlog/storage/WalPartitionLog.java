@@ -303,7 +303,10 @@ final class WalPartitionLog implements PartitionLog {
         removeSuffix(getLogStartOffset(), quarantine, () -> applySnapshot(copy), onApplied);
     }
 
-    /** R2: cuts the log before the damage that cannot be repaired, and moves the rest to quarantine. */
+    /**
+     * R2: cuts the log before the damage that cannot be repaired, and moves the rest to quarantine. Deletion evidence: a
+     * committed registration names this log, so no election relies on its end.
+     */
     void discardDamagedSuffix(Runnable onApplied) {
         if (!journal.isRangeRepairEnabled()) {
             discardUnverifiedSuffix(onApplied);

@@ -213,6 +213,10 @@ final class ScriptedController {
         /** Serves only RefreshMetadata, the one request that scripted scenarios cause. */
         @Override
         public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
+            if (request instanceof ControllerRequest.AllocateProducerIds) {
+                // Each broker asks at its start, but a scenario's clients choose their own IDs.
+                return;
+            }
             assertThat(request).isInstanceOf(ControllerRequest.RefreshMetadata.class);
             loop.scheduleMs(
                     1,
