@@ -19,7 +19,8 @@ The WAL position is no measure of progress, because retention and epoch starts k
 heartbeat's existing field, so a controller of 0.1.0 acts on it too.
 
 A full disk makes a broker not ready but leaves it live. The launcher waited for readiness, so `start-node` would have failed on a
-full disk; it now asks with `?exclude=appends`.
+full disk; it now asks with `?exclude=appends`. That exception left a gap, which a new scenario confirmed: a leader that was both
+backlogged and full never reached the refusal that asks for a hand-over. It now asks while it waits.
 
 ## Deleted files
 

@@ -13,7 +13,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $labels.instance }} runs but does not serve. Its log shows the recovery progress.'
+          summary: '{{ $labels.instance }} is recovering or cannot append. Its log shows which.'
       - alert: EpochlogNoActiveController
         expr: (sum by (job) (epochlog_controller_active) or 0 * count by (job) (up{job=~"epochlog.*"})) == 0
         for: 15s
@@ -49,6 +49,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.instance }} stopped {{ $value }} replicas whose leader contradicts committed records.'
+      - alert: EpochlogFilesDeleted
+        expr: increase(epochlog_storage_restored_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'Another program deleted files of {{ $labels.instance }}, whose log names them.'
       - alert: EpochlogClockSkew
         expr: abs(epochlog_clock_skew_milliseconds) > 10000
         for: 1m

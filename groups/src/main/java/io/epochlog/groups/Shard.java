@@ -72,6 +72,7 @@ final class Shard {
 
     /** Starts a new session timeout for every member. */
     void start() {
+        // Deletion evidence: the removal of the topic ID. A topic that this image merely lacks may be newer than it.
         offsets.removeTopics(getTopics()::isTopicDeleted);
         offsets.removeEmptyGroups();
         activeGroups.startGroups();

@@ -59,6 +59,7 @@ public final class TemporaryCluster implements AutoCloseable {
         }
     }
 
+    /** Deletion evidence: {@link #start} created the directory under a new name, so it holds nothing else. */
     private synchronized void deleteCluster() {
         if (isDeleted) {
             return;

@@ -70,7 +70,7 @@ final class LogFile {
         Objects.requireNonNull(file).appendRecord(record);
     }
 
-    /** Removes the entries that the durable snapshot at {@code snapshotPosition} covers or contradicts. */
+    /** Removes entries. Deletion evidence: the durable snapshot at {@code snapshotPosition} covers or contradicts them. */
     void compactLog(LogPosition snapshotPosition) throws IOException {
         if (snapshotPosition.index() > base.index()) {
             moveBase(snapshotPosition);
@@ -98,6 +98,7 @@ final class LogFile {
                         entry.position(),
                         base,
                         entries.size());
+                // Deletion evidence: a leader has another entry at this index, so these were never committed.
                 entries.subList((int) keptCount, entries.size()).clear();
                 entries.add(entry);
             }

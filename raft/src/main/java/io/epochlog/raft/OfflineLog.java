@@ -36,7 +36,10 @@ public final class OfflineLog {
         return entries;
     }
 
-    /** Atomically replaces the log with a snapshot at a higher term and index, which the other voters then install. */
+    /**
+     * Atomically replaces the log with a snapshot at a higher term and index, which the other voters then install. Deletion
+     * evidence: an operator runs the recovery, and a majority of brokers has persisted its generation, so refuses this log.
+     */
     public void installSnapshot(int term, long index, ByteBuffer snapshot) throws IOException {
         LogPosition position = new LogPosition(term, index);
         SnapshotFile.writeSnapshot(disk, new Snapshot(position, snapshot));

@@ -70,6 +70,11 @@ final class AppendQueue {
     void processWaiting() {
         while (!waitingBatches.isEmpty() && leader.isStarted() && !loadingProducer) {
             if (leader.isBacklogged()) {
+                // A checkpoint that lacks space does not end the backlog, and the controller does not fail a full
+                // broker.
+                if (context.store().isDiskFull()) {
+                    requestHandOver();
+                }
                 leaderSet.awaitDisk(this);
                 return;
             }

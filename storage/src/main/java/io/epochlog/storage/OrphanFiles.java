@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 /**
  * Finds the files in the log directories that a checkpoint does not name. A crash leaves them before a checkpoint is durable,
  * or before its cleanup is. Every method blocks.
+ *
+ * <p>Deletion evidence: the name is one of ours, and an intact, durable checkpoint that is not older than the file omits it.
  */
 final class OrphanFiles {
     private static final Pattern FILE_NAME =

@@ -6,6 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
@@ -58,11 +59,7 @@ final class LostFileTest {
 
     @Test
     void brokerThatCannotCheckpointStopsLeadingAndIsNotReady() throws IOException {
-        disk.deleteTree("logs");
-        disk.open("logs").close();
-        while (!scenario.getBroker(A).node().getStore().isBacklogged()) {
-            commitBatches(1);
-        }
+        blockCheckpointsUntilBacklogged();
         long startMs = scenario.simulation.getNowMs();
 
         scenario.awaitLeader(2, B);
@@ -75,6 +72,24 @@ final class LostFileTest {
         disk.deleteTree("logs");
         scenario.waitUntil(scenario.cluster::isHealthy);
         assertThat(scenario.getBroker(A).node().canAppend()).isTrue();
+    }
+
+    @Test
+    void leaderThatIsBothBackloggedAndFullHandsOver() throws IOException {
+        blockCheckpointsUntilBacklogged();
+        disk.setCapacityBytes(disk.getUsedBytes() + 100_000);
+        long startMs = scenario.simulation.getNowMs();
+        scenario.runForMs(100);
+        // A new partition writes a WAL entry, after which the broker measures its free space.
+        scenario.callController(
+                A, new ControllerRequest.AddPartitions(Scenario.TOPIC_ID, 1, 2, List.of(List.of(A, B, C)), false));
+        scenario.waitUntil(scenario.getBroker(A).node().getStore()::isDiskFull);
+
+        scenario.sendRecords(A, 10);
+        scenario.awaitLeader(2, B);
+
+        assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(5_000);
+        assertThat(scenario.getImage().findBroker(A).live()).isTrue();
     }
 
     @Test
@@ -111,6 +126,14 @@ final class LostFileTest {
         scenario.startBrokers(A);
 
         scenario.awaitLog("1:[0,1000)", B, A);
+    }
+
+    private void blockCheckpointsUntilBacklogged() throws IOException {
+        disk.deleteTree("logs");
+        disk.open("logs").close();
+        while (!scenario.getBroker(A).node().getStore().isBacklogged()) {
+            commitBatches(1);
+        }
     }
 
     private void commitBatches(int batchCount) {
