@@ -83,6 +83,10 @@ computes the state as of the requester's log start. When all have lost it, the c
 accepts a new producer and forgetting producers whose batches are already deleted. The second was chosen, only after every
 assigned replica has reported the loss seven times in a row.
 
+Wrong guess: that batches below the log start never need fetching. One simulated run in 1,500 omitted producer state although
+every batch had a copy: each replica had lost its index and a different deleted batch. No checker failed; only the counter
+showed it. Those batches are now fetched once no replica can supply the state.
+
 ## Not done
 
 - The cost of the scrub at 107 MB/s and the rate of a large repair are not measured.

@@ -46,9 +46,13 @@ final class LogRepair {
             return;
         }
         trimMarks();
-        OffsetRange range = damage.ranges.findRangeFrom(nextOffset);
+        OffsetRange range = damage.ranges.findRangeFrom(getFirstRepairedOffset());
         if (range != null && fetchedBytes < MAX_FETCHED_BYTES) {
             verifyRange(range.startOffset());
+        } else if (damage.lostPrefixCount > 0 && !batches.isEmpty()) {
+            // The producer state may be computable with these batches, so they restart the wait before an omission.
+            damage.lostPrefixCount = 1;
+            completeRepair(null);
         } else if (damage.prefixDamaged) {
             new PrefixFetch(context, log, damage, brokerIds, this::completeRepair).start();
         } else {
@@ -60,12 +64,16 @@ final class LogRepair {
         return generation != log.getGeneration();
     }
 
-    /** Batches below the log start matter only for the producer state, and other replicas may have deleted them. */
+    /** Batches below the log start matter only for the producer state, so they are fetched only if no replica has that. */
+    private long getFirstRepairedOffset() {
+        return Math.max(nextOffset, damage.lostPrefixCount > 0 ? log.getStoredLog().start().offset() : log.getLogStartOffset());
+    }
+
     private void trimMarks() {
         OffsetRange firstRange =
                 damage.ranges.findRangeFrom(log.getStoredLog().start().offset());
         damage.prefixDamaged |= firstRange != null && firstRange.startOffset() < log.getLogStartOffset();
-        damage.ranges.removeRange(Long.MIN_VALUE, log.getLogStartOffset());
+        damage.ranges.removeRange(Long.MIN_VALUE, log.getStoredLog().start().offset());
         damage.ranges.removeRange(log.getStoredLog().getEndOffset(), Long.MAX_VALUE);
     }
 
@@ -88,7 +96,7 @@ final class LogRepair {
     }
 
     private void fetchRange(OffsetRange damagedRange) {
-        long startOffset = Math.max(Math.max(damagedRange.startOffset(), nextOffset), log.getLogStartOffset());
+        long startOffset = Math.max(damagedRange.startOffset(), getFirstRepairedOffset());
         if (isCanceled() || startOffset >= damagedRange.endOffset()) {
             repairNextRange();
             return;

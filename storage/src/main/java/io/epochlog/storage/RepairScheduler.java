@@ -198,7 +198,11 @@ final class RepairScheduler {
                         .map(LogReplacement.Range::offsets)
                         .toList();
                 ranges.forEach(range -> damage.ranges.removeRange(range.startOffset(), range.endOffset()));
-                damage.prefixDamaged &= replacement.prefix() == null;
+                if (replacement.prefix() != null) {
+                    damage.prefixDamaged = false;
+                    damage.lostPrefixCount = 0;
+                    damage.ranges.removeRange(Long.MIN_VALUE, log.getLogStartOffset());
+                }
                 LOG.info(
                         "Repaired partition={}: offsets={}, sizeBytes={}, producerState={}",
                         log.getPartitionId(),

@@ -338,6 +338,21 @@ class RangeRepairTest {
     }
 
     @Test
+    void keepsProducerStateWhenAllReplicasAreDamagedBelowTheLogStart() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            replicas.getStore(index).getLog().advanceLogStart(30);
+            replicas.getStore(index).awaitDurable();
+            replicas.flipTwoBits(index, 2 + 9 * index, VALUE_BIT);
+            deleteFiles(replicas.getStore(index), ".index");
+        }
+        replicas.restartAll();
+        first.simulation.runForMs(60_000);
+        replicas.awaitIntactLogs();
+        assertThat(replicas.stores).allMatch(fixture -> fixture.getCount("producer_state_losses") == 0);
+        assertThat(first.<LogSnapshot>awaitResult(first.getLog()::createSnapshot)).isNotNull();
+    }
+
+    @Test
     void repairsMissingSegmentThatHoldsTheLogStart() throws IOException {
         replicas.stores.forEach(fixture -> fixture.getLog().advanceLogStart(20));
         first.awaitDurable();
