@@ -87,6 +87,10 @@ Wrong guess: that batches below the log start never need fetching. One simulated
 every batch had a copy: each replica had lost its index and a different deleted batch. No checker failed; only the counter
 showed it. Those batches are now fetched once no replica can supply the state.
 
+Another wrong guess: that log starts converge. A former leader keeps a higher one than its successor, and then cannot compute the
+state as of the successor's. A simulated partition refused writes forever. Raising the requester's log start would delete
+records because of a repair, so it removes the later batches from the other replica's snapshot instead.
+
 ## Not done
 
 - The cost of the scrub at 107 MB/s and the rate of a large repair are not measured.

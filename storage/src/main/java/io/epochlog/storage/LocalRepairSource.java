@@ -51,7 +51,8 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
             deliverResult(SnapshotCopy.LOST, callback);
             return;
         }
-        if (logStartOffset < log.getStoredLog().start().offset() || logStartOffset > log.getHighWatermark()) {
+        long offset = Math.max(logStartOffset, log.getStoredLog().start().offset());
+ if (offset > log.getHighWatermark()) {
             deliverResult(SnapshotCopy.UNAVAILABLE, callback);
             return;
         }
@@ -59,7 +60,7 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
         context.readInBackground(
                 partitionId,
                 ReadPriority.REBUILD,
-                new SnapshotCapture(log, logStartOffset)::createSnapshot,
+                new SnapshotCapture(log, offset)::createSnapshot,
                 snapshot ->
                         callback.accept(generation == log.getGeneration() ? new SnapshotCopy(snapshot, false) : null),
                 damage -> {
@@ -67,7 +68,7 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
                     OffsetRange range = damage.getRange();
                     // Batches from the log start on can still be repaired.
                     callback.accept(
-                            range == null || range.endOffset() <= logStartOffset
+                            range == null || range.endOffset() <= offset
                                     ? SnapshotCopy.LOST
                                     : SnapshotCopy.UNAVAILABLE);
                 },

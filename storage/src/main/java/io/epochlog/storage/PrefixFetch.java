@@ -27,6 +27,9 @@ final class PrefixFetch {
     private final List<Integer> lostBrokerIds = new ArrayList<>();
     private boolean lostLocally;
 
+/** From a replica that has deleted more, as a former leader can have. */
+private @Nullable LogSnapshot laterSnapshot;
+
     PrefixFetch(
             RepairContext context,
             LogState log,
@@ -51,9 +54,16 @@ final class PrefixFetch {
     private void handleCopy(@Nullable SnapshotCopy copy) {
         LogSnapshot snapshot = copy == null ? null : copy.snapshot();
         if (snapshot != null && matchesLog(snapshot)) {
-            callback.accept(snapshot);
-        } else if (remainingBrokerIds.hasNext()) {
+            if (snapshot.offset() <= logStartOffset) {
+                callback.accept(snapshot);
+                return;
+            }
+            laterSnapshot = snapshot;
+        }
+        if (remainingBrokerIds.hasNext()) {
             requestCopy(remainingBrokerIds.next());
+        } else if (laterSnapshot != null && laterSnapshot.offset() >= log.getLogStartOffset()) {
+            rewindSnapshot(laterSnapshot);
         } else if (lostLocally && context.peers().includesAllPeers(log.getPartitionId(), lostBrokerIds)) {
             salvageLocalState(++damage.lostPrefixCount > ATTEMPTS_BEFORE_OMISSION);
         } else {
@@ -78,13 +88,18 @@ final class PrefixFetch {
 
     /** Equal histories below an offset imply equal batches below it, and so equal producer state. */
     private boolean matchesLog(LogSnapshot snapshot) {
-        return snapshot.offset() <= logStartOffset
+        return snapshot.offset() <= log.getHighWatermark()
                 && snapshot.offset() >= log.getStoredLog().start().offset()
                 && snapshot.isWellFormed()
                 && snapshot.history()
                         .equals(log.getHistory().getEntries().stream()
                                 .filter(entry -> entry.startOffset() < snapshot.offset())
                                 .toList());
+    }
+
+    private void rewindSnapshot(LogSnapshot later) {
+        SnapshotCapture capture = new SnapshotCapture(log);
+        context.store().readInBackground(log.getPartitionId(), ReadPriority.REBUILD, reader -> capture.rewindSnapshot(reader, later), snapshot -> callback.accept(snapshot), _ -> callback.accept(null), null);
     }
 
     private void salvageLocalState(boolean omitsLostEntries) {

@@ -168,6 +168,10 @@ final class ProducerEntry {
         return this;
     }
 
+    void removeBatchesFrom(long offset) {
+        batches.removeIf(batch -> batch.baseOffset() >= offset);
+    }
+
     void writeTo(WireWriter writer) {
         writer.writeLong(producerId)
                 .writeLong(isContinuous() ? epoch : epoch | DISCONTINUITY_FLAG)

@@ -11,6 +11,6 @@ import org.jspecify.annotations.Nullable;
 public interface RepairSource {
     void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback);
 
-    /** Reads the state as of the requester's {@code logStartOffset}. */
+    /** Reads the state as of the requester's {@code logStartOffset}, or of the replica's first stored offset if that is higher. */
     void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback);
 }

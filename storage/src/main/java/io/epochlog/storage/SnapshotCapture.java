@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.nio.ByteBuffer;
 import io.epochlog.metadata.PartitionId;
 import java.util.HashMap;
 import java.util.List;
@@ -35,24 +36,44 @@ final class SnapshotCapture {
 
     /** Like {@link #createSnapshot}, with the stored producer state taken from {@code producerSource}. */
     LogSnapshot createSnapshotFrom(SegmentReader reader, StoredLog producerSource) throws DamagedDataException {
-        long offset;
+        long offset = findBaseOffset(reader);
         Map<Long, ProducerEntry> overlay = new HashMap<>();
-        if (logStartOffset < storedLog.getEndOffset()) {
-            offset = BatchHeader.getBaseOffset(
-                    reader.readBatches(partitionId, storedLog, logStartOffset, logStartOffset + 1, 0), 0);
-        } else {
-            int endIndex = cachedBatches.findIndex(logStartOffset);
-            offset = cachedBatches.getBaseOffset(endIndex);
-            for (int index = 0; index < endIndex; index++) {
-                if (cachedBatches.getProducerId(index) >= 0) {
-                    cachedBatches.addToEntry(
-                            index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
+        int endIndex = cachedBatches.findIndex(offset);
+        for (int index = 0; index < endIndex; index++) {
+            if (cachedBatches.getProducerId(index) >= 0) {
+                cachedBatches.addToEntry(index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
+            }
+        }
+        return buildSnapshot(offset,
+                new StoredProducers(reader, partitionId, producerSource).encodeState(offset, overlay.values()));
+    }
+
+    /**
+     * Derives the snapshot from one of a {@code later} offset of the same log. It lacks the producers' batches that those in
+     * between have displaced, and which applying them displaces again.
+     */
+    LogSnapshot rewindSnapshot(SegmentReader reader, LogSnapshot later) throws DamagedDataException {
+        long offset = findBaseOffset(reader);
+        ProducerBlocks.Builder builder = new ProducerBlocks.Builder();
+        ByteBuffer blocks = later.producerState().duplicate();
+        for (int index = 0; blocks.hasRemaining(); index++) {
+            for (ProducerEntry entry : ProducerBlocks.parseBlock(blocks, later.offset(), index)) {
+                entry.removeBatchesFrom(offset);
+                if (!entry.isEmpty()) {
+                    builder.addEntry(entry);
                 }
             }
         }
-        return new LogSnapshot(
-                offset,
-                history.stream().filter(entry -> entry.startOffset() < offset).toList(),
-                new StoredProducers(reader, partitionId, producerSource).encodeState(offset, overlay.values()));
+        return buildSnapshot(offset, builder.buildContent(offset));
+    }
+
+    private long findBaseOffset(SegmentReader reader) throws DamagedDataException {
+        return logStartOffset < storedLog.getEndOffset()
+                ? BatchHeader.getBaseOffset(reader.readBatches(partitionId, storedLog, logStartOffset, logStartOffset + 1, 0), 0)
+                : cachedBatches.getBaseOffset(cachedBatches.findIndex(logStartOffset));
+    }
+
+    private LogSnapshot buildSnapshot(long offset, ByteBuffer producerState) {
+        return new LogSnapshot(offset, history.stream().filter(entry -> entry.startOffset() < offset).toList(), producerState);
     }
 }

@@ -306,6 +306,19 @@ class RangeRepairTest {
     }
 
     @Test
+    void restoresProducerSnapshotFromReplicaWithHigherLogStart() throws IOException {
+        first.getLog().advanceLogStart(40);
+        replicas.getStore(1).getLog().advanceLogStart(BATCH_COUNT);
+        replicas.unreachableIndexes.add(2);
+        replicas.stores.forEach(StoreFixture::forceCheckpoint);
+        deleteFiles(first, ".producers");
+        replicas.restartAll();
+        awaitProducerState(first, BATCH_COUNT);
+        assertThat(first.getLog().getLogStartOffset()).isEqualTo(40);
+        assertIntactWithoutPeers();
+    }
+
+    @Test
     void correctsFlippedBitInProducerSnapshotOfAllReplicas() {
         expireRecordsOfIdleProducer();
         for (int index = 0; index < 3; index++) {
