@@ -52,7 +52,7 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
             return;
         }
         long offset = Math.max(logStartOffset, log.getStoredLog().start().offset());
- if (offset > log.getHighWatermark()) {
+        if (offset > log.getHighWatermark()) {
             deliverResult(SnapshotCopy.UNAVAILABLE, callback);
             return;
         }

@@ -66,7 +66,9 @@ final class LogRepair {
 
     /** Batches below the log start matter only for the producer state, so they are fetched only if no replica has that. */
     private long getFirstRepairedOffset() {
-        return Math.max(nextOffset, damage.lostPrefixCount > 0 ? log.getStoredLog().start().offset() : log.getLogStartOffset());
+        return Math.max(
+                nextOffset,
+                damage.lostPrefixCount > 0 ? log.getStoredLog().start().offset() : log.getLogStartOffset());
     }
 
     private void trimMarks() {

@@ -27,8 +27,8 @@ final class PrefixFetch {
     private final List<Integer> lostBrokerIds = new ArrayList<>();
     private boolean lostLocally;
 
-/** From a replica that has deleted more, as a former leader can have. */
-private @Nullable LogSnapshot laterSnapshot;
+    /** From a replica that has deleted more, as a former leader can have. */
+    private @Nullable LogSnapshot laterSnapshot;
 
     PrefixFetch(
             RepairContext context,
@@ -99,7 +99,14 @@ private @Nullable LogSnapshot laterSnapshot;
 
     private void rewindSnapshot(LogSnapshot later) {
         SnapshotCapture capture = new SnapshotCapture(log);
-        context.store().readInBackground(log.getPartitionId(), ReadPriority.REBUILD, reader -> capture.rewindSnapshot(reader, later), snapshot -> callback.accept(snapshot), _ -> callback.accept(null), null);
+        context.store()
+                .readInBackground(
+                        log.getPartitionId(),
+                        ReadPriority.REBUILD,
+                        reader -> capture.rewindSnapshot(reader, later),
+                        snapshot -> callback.accept(snapshot),
+                        _ -> callback.accept(null),
+                        null);
     }
 
     private void salvageLocalState(boolean omitsLostEntries) {

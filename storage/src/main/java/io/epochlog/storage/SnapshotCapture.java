@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
-import java.nio.ByteBuffer;
 import io.epochlog.metadata.PartitionId;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +41,12 @@ final class SnapshotCapture {
         int endIndex = cachedBatches.findIndex(offset);
         for (int index = 0; index < endIndex; index++) {
             if (cachedBatches.getProducerId(index) >= 0) {
-                cachedBatches.addToEntry(index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
+                cachedBatches.addToEntry(
+                        index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
             }
         }
-        return buildSnapshot(offset,
-                new StoredProducers(reader, partitionId, producerSource).encodeState(offset, overlay.values()));
+        return buildSnapshot(
+                offset, new StoredProducers(reader, partitionId, producerSource).encodeState(offset, overlay.values()));
     }
 
     /**
@@ -69,11 +70,15 @@ final class SnapshotCapture {
 
     private long findBaseOffset(SegmentReader reader) throws DamagedDataException {
         return logStartOffset < storedLog.getEndOffset()
-                ? BatchHeader.getBaseOffset(reader.readBatches(partitionId, storedLog, logStartOffset, logStartOffset + 1, 0), 0)
+                ? BatchHeader.getBaseOffset(
+                        reader.readBatches(partitionId, storedLog, logStartOffset, logStartOffset + 1, 0), 0)
                 : cachedBatches.getBaseOffset(cachedBatches.findIndex(logStartOffset));
     }
 
     private LogSnapshot buildSnapshot(long offset, ByteBuffer producerState) {
-        return new LogSnapshot(offset, history.stream().filter(entry -> entry.startOffset() < offset).toList(), producerState);
+        return new LogSnapshot(
+                offset,
+                history.stream().filter(entry -> entry.startOffset() < offset).toList(),
+                producerState);
     }
 }

@@ -362,7 +362,8 @@ class RangeRepairTest {
         first.simulation.runForMs(60_000);
         replicas.awaitIntactLogs();
         assertThat(replicas.stores).allMatch(fixture -> fixture.getCount("producer_state_losses") == 0);
-        assertThat(first.<LogSnapshot>awaitResult(first.getLog()::createSnapshot)).isNotNull();
+        assertThat(first.<LogSnapshot>awaitResult(first.getLog()::createSnapshot))
+                .isNotNull();
     }
 
     @Test
