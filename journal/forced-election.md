@@ -37,3 +37,6 @@ did nothing after forcing an election.
   that was not rebuilt yet for agreement, and deleted the last copy. In two, the consumer check demanded an exact divergence where
   R16 prescribes the log start. In one, nothing restarted a decommissioned broker after the faults. One was a controller's
   NullPointerException in MicroRaft.
+- The next 2,000 such seeds showed that a leader whose log start was past the divergence restarted at offset 0 without its history,
+  so that every consumer diverged at 0. It now keeps the history. They also showed that the check for reused offsets counted an
+  unchanged record, after `cluster recover` had forgotten an uncommitted forced election.

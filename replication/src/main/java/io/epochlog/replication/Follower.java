@@ -178,7 +178,7 @@ final class Follower implements Role {
 
         LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), log.getEndPosition(), position);
         phase = new Rewriting();
-        replica.truncateLog(position, state, this::completeRewrite);
+        replica.truncateLog(position, state, LogSnapshot.EMPTY, this::completeRewrite);
     }
 
     /**

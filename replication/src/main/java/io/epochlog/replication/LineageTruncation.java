@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.storage.LogSnapshot;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.storage.PartitionLog;
@@ -93,11 +94,19 @@ final class LineageTruncation implements Role {
                     state.lastStart());
             context.metrics().truncations.increment();
             context.metrics().committedTruncations.add(divergence.offset() < log.getHighWatermark() ? 1 : 0);
-            replica.truncateLog(divergence, state, this::completeWhenDurable);
+            replica.truncateLog(divergence, state, createEmptyLog(divergence.offset()), this::completeWhenDurable);
         }
     }
 
-    /** Otherwise a power loss could restore the removed tail after the controller has recorded a start below it. */
+    /**
+ * Keeps the history below {@code offset}, so that consumers are still told their exact divergence if retention has passed it.
+ * The producer state as of that offset no longer exists.
+ */
+private LogSnapshot createEmptyLog(long offset) {
+ return new LogSnapshot(offset, log.getEpochHistory().getEntries().stream().filter(entry -> entry.startOffset() < offset).toList(), LogSnapshot.EMPTY.producerState());
+}
+
+/** Otherwise a power loss could restore the removed tail after the controller has recorded a start below it. */
     private void completeWhenDurable() {
         context.store().awaitDurable(() -> {
             if (!closed) {

@@ -46,11 +46,12 @@ final class Replica {
         return rewriting;
     }
 
-    /** Removes everything after {@code position} in a rewrite, and quarantines it if it may have been committed (R9). */
-    void truncateLog(LogPosition position, PartitionState state, Runnable onApplied) {
+    /** Removes everything after {@code position} in a rewrite, and quarantines it if it may have been committed (R9).
+ * If {@code position} is below the log start, {@code replacement} becomes the whole log. */
+    void truncateLog(LogPosition position, PartitionState state, LogSnapshot replacement, Runnable onApplied) {
         boolean quarantine = state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
         if (position.offset() < log.getLogStartOffset()) {
-            log.installSnapshot(LogSnapshot.EMPTY, quarantine, beginRewrite(onApplied));
+            log.installSnapshot(replacement, quarantine, beginRewrite(onApplied));
         } else {
             log.truncate(position, quarantine, beginRewrite(onApplied));
         }

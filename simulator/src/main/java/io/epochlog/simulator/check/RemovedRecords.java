@@ -1,5 +1,6 @@
 package io.epochlog.simulator.check;
 
+import io.epochlog.storage.EpochHistory;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
@@ -51,7 +52,12 @@ public final class RemovedRecords {
         batchesByOffset.put(BatchHeader.getBaseOffset(batch, 0), new RemovedBatch(batch, forcedEpoch));
     }
 
-    void recordLogStart(PartitionLog log) {
+    /** A recovery of the metadata can forget an election that never committed. Its records then stay in the log, unchanged. */
+void forgetBatchesIn(EpochHistory committedHistory) {
+ batchesByOffset.entrySet().removeIf(entry -> committedHistory.findEpochAt(entry.getKey()) == BatchHeader.getLeaderEpoch(entry.getValue().bytes(), 0));
+}
+
+void recordLogStart(PartitionLog log) {
         if (log.getLogStartOffset() > 0) {
             logStartsByEpoch.merge(log.getEpochHistory().getLastEpoch(), log.getLogStartOffset(), Math::max);
         }
