@@ -1,8 +1,8 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.LogSnapshot;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -99,14 +99,19 @@ final class LineageTruncation implements Role {
     }
 
     /**
- * Keeps the history below {@code offset}, so that consumers are still told their exact divergence if retention has passed it.
- * The producer state as of that offset no longer exists.
- */
-private LogSnapshot createEmptyLog(long offset) {
- return new LogSnapshot(offset, log.getEpochHistory().getEntries().stream().filter(entry -> entry.startOffset() < offset).toList(), LogSnapshot.EMPTY.producerState());
-}
+     * Keeps the history below {@code offset}, so that consumers are still told their exact divergence if retention has passed it.
+     * The producer state as of that offset no longer exists.
+     */
+    private LogSnapshot createEmptyLog(long offset) {
+        return new LogSnapshot(
+                offset,
+                log.getEpochHistory().getEntries().stream()
+                        .filter(entry -> entry.startOffset() < offset)
+                        .toList(),
+                LogSnapshot.EMPTY.producerState());
+    }
 
-/** Otherwise a power loss could restore the removed tail after the controller has recorded a start below it. */
+    /** Otherwise a power loss could restore the removed tail after the controller has recorded a start below it. */
     private void completeWhenDurable() {
         context.store().awaitDurable(() -> {
             if (!closed) {

@@ -47,7 +47,7 @@ final class Replica {
     }
 
     /** Removes everything after {@code position} in a rewrite, and quarantines it if it may have been committed (R9).
- * If {@code position} is below the log start, {@code replacement} becomes the whole log. */
+     * If {@code position} is below the log start, {@code replacement} becomes the whole log. */
     void truncateLog(LogPosition position, PartitionState state, LogSnapshot replacement, Runnable onApplied) {
         boolean quarantine = state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
         if (position.offset() < log.getLogStartOffset()) {

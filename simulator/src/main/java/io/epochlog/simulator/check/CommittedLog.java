@@ -99,7 +99,7 @@ public final class CommittedLog {
         if (epoch > committedHistory.getLastEpoch()) {
             committedHistory.removeEntriesAbove(-1);
             leaderHistory.getEntries().forEach(committedHistory::addEntry);
-removedRecords.forgetBatchesIn(committedHistory);
+            removedRecords.forgetBatchesIn(committedHistory);
         }
         endOffset = Math.max(endOffset, highWatermark);
         highWatermarksByEpoch.merge(epoch, highWatermark, Math::max);

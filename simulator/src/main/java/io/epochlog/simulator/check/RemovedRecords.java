@@ -1,9 +1,9 @@
 package io.epochlog.simulator.check;
 
-import io.epochlog.storage.EpochHistory;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.QuarantineReader;
 import io.epochlog.testkit.SimulatedDisk;
@@ -53,11 +53,14 @@ public final class RemovedRecords {
     }
 
     /** A recovery of the metadata can forget an election that never committed. Its records then stay in the log, unchanged. */
-void forgetBatchesIn(EpochHistory committedHistory) {
- batchesByOffset.entrySet().removeIf(entry -> committedHistory.findEpochAt(entry.getKey()) == BatchHeader.getLeaderEpoch(entry.getValue().bytes(), 0));
-}
+    void forgetBatchesIn(EpochHistory committedHistory) {
+        batchesByOffset
+                .entrySet()
+                .removeIf(entry -> committedHistory.findEpochAt(entry.getKey())
+                        == BatchHeader.getLeaderEpoch(entry.getValue().bytes(), 0));
+    }
 
-void recordLogStart(PartitionLog log) {
+    void recordLogStart(PartitionLog log) {
         if (log.getLogStartOffset() > 0) {
             logStartsByEpoch.merge(log.getEpochHistory().getLastEpoch(), log.getLogStartOffset(), Math::max);
         }

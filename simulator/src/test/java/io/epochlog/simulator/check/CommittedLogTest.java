@@ -16,6 +16,7 @@ import io.epochlog.storage.WalLogStore;
 import io.epochlog.testkit.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -97,7 +98,9 @@ final class CommittedLogTest {
         committed.applyForcedElection(2, createLeaderLog(1));
 
         assertThat(committed.getEndOffset()).isEqualTo(1);
-        committed.recordBatches(createBatch(2, 1, 12), "broker=1");
+        committed.recordBatches(createBatch(2, 1_000, 11), "broker=1");
+        assertViolation(() -> committed.recordBatches(createBatch(2, 1, 12), "broker=1"), "P3", "reuses offset=1");
+        assertViolation(() -> committed.getRemovedRecords().checkQuarantines(List.of()), "quarantine", "at offset=1");
         assertViolation(() -> committed.recordBatches(createBatch(2, 0, 13), "broker=1"), "P2", "other bytes");
     }
 

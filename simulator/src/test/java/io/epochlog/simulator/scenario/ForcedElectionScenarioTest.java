@@ -165,19 +165,20 @@ final class ForcedElectionScenarioTest {
     }
 
     @Test
-void divergenceIsExactWhenTheForcedLogStartsPastIt() {
- scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
- scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6));
- scenario.runForMs(500);
- assertThat(scenario.getLog(B).getLogStartOffset()).isEqualTo(6);
- forceElection(2, C, A, B);
+    void divergenceIsExactWhenTheForcedLogStartsPastIt() {
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
+        scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6));
+        scenario.runForMs(500);
+        assertThat(scenario.getLog(B).getLogStartOffset()).isEqualTo(6);
+        forceElection(2, C, A, B);
 
- forceElection(3, B, C);
+        forceElection(3, B, C);
 
- assertThat(scenario.connectClient(B).findEpochEnd(firstEpoch)).isEqualTo(new LogPosition(firstEpoch, 3).toString());
-}
+        assertThat(scenario.connectClient(B).findEpochEnd(firstEpoch))
+                .isEqualTo(new LogPosition(firstEpoch, 3).toString());
+    }
 
-private void fetchUntilNextEpoch(KafkaTestClient client) {
+    private void fetchUntilNextEpoch(KafkaTestClient client) {
         int epoch = scenario.getState().epoch();
         for (int attempt = 0; attempt < 100 && scenario.getState().epoch() == epoch; attempt++) {
             assertThat(client.fetchRecords(8, -1, epoch)).isIn("offsets=[]", "FENCED_LEADER_EPOCH");
