@@ -7,6 +7,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.raft.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.SimulatedDisk;
@@ -17,6 +18,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R16: the brokers' copies of the metadata, and the members of their majority. */
 class BrokerQuorumTest {
@@ -95,6 +98,22 @@ class BrokerQuorumTest {
                 .doesNotHaveDuplicates();
     }
 
+    /** 257 divides 2^40 + 1, so a snapshot at the generation's first index would be followed by another after one entry. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void recoveredLogReplicatesWithAnySnapshotInterval(long seed) {
+        cluster = new TestCluster(seed, 3, TestCluster.WITHOUT_BALANCING);
+        cluster.raftSettings = RaftSettings.DEFAULTS.withSnapshotIntervalEntries(257);
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        runRecovery(9001).join();
+        cluster.simulation.getNode(9001).kill();
+        TestCluster.CONTROLLER_IDS.forEach(cluster::startController);
+        cluster.waitUntil(() -> cluster.controllers.get(9003).getImage().getGeneration() == 1);
+        cluster.simulation.getNode(9003).stallLoops("raft", 30);
+        cluster.waitUntil(() -> cluster.controllers.values().stream().allMatch(ControllerNode::isCaughtUp));
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
+    }
+
     @Test
     void writesNothingUntilTheUpgradeIsFinalized() {
         cluster = new TestCluster(1, 3, TestCluster.WITHOUT_BALANCING.withInitialFeatureVersion(FeatureVersion.V1));
@@ -157,7 +176,10 @@ class BrokerQuorumTest {
         return ClusterRecovery.recoverMetadata(
                 TestCluster.startRuntime(node),
                 new ClusterRecovery.Options(
-                        Map.of(nodeId, new Endpoint("localhost", nodeId)),
+                        cluster.voters.containsKey(nodeId)
+                                ? cluster.voters
+                                : Map.of(nodeId, new Endpoint("localhost", nodeId)),
+                        cluster.raftSettings,
                         Map.of(1, new Endpoint("localhost", 1)),
                         Set.of(),
                         300));

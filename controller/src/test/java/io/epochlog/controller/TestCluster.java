@@ -35,6 +35,7 @@ final class TestCluster {
     final Map<Integer, Endpoint> voters = new TreeMap<>();
     final Map<Integer, ControllerNode> controllers = new TreeMap<>();
     final Map<Integer, TestBroker> brokers = new TreeMap<>();
+    RaftSettings raftSettings = RaftSettings.DEFAULTS.withSnapshotIntervalEntries(16);
     private final ControllerSettings settings;
     private MetadataImage latestImage = MetadataImage.EMPTY;
 
@@ -80,11 +81,7 @@ final class TestCluster {
     void startController(int controllerId) {
         controllers.put(
                 controllerId,
-                ControllerNode.start(
-                        startRuntime(simulation.getNode(controllerId)),
-                        voters,
-                        settings,
-                        RaftSettings.DEFAULTS.withSnapshotIntervalEntries(16)));
+                ControllerNode.start(startRuntime(simulation.getNode(controllerId)), voters, settings, raftSettings));
     }
 
     TestBroker getBroker(int machineId) {

@@ -11,12 +11,14 @@ import java.util.TreeMap;
 /** The log of a controller that is not running. Every method blocks. The caller holds the directory's lock. */
 public final class OfflineLog {
     private final Disk disk;
+    private final int snapshotInterval;
     private final LogFile logFile;
     private final RecoveredState state;
 
-    public OfflineLog(Disk disk, int nodeId, Map<Integer, Endpoint> voters) throws IOException {
+    public OfflineLog(Disk disk, int nodeId, Map<Integer, Endpoint> voters, RaftSettings settings) throws IOException {
         this.disk = disk;
-        logFile = new LogFile(disk, new QuorumConfig(nodeId, new TreeMap<>(voters), RaftSettings.DEFAULTS));
+        snapshotInterval = settings.snapshotIntervalEntries();
+        logFile = new LogFile(disk, new QuorumConfig(nodeId, new TreeMap<>(voters), settings));
         state = logFile.recoverState();
     }
 
@@ -40,8 +42,10 @@ public final class OfflineLog {
      * Atomically replaces the log with a snapshot at a higher term and index, which the other voters then install. Deletion
      * evidence: an operator runs the recovery, and a majority of brokers has persisted its generation, so refuses this log.
      */
-    public void installSnapshot(int term, long index, ByteBuffer snapshot) throws IOException {
-        LogPosition position = new LogPosition(term, index);
+    public void installSnapshot(int term, long minIndex, ByteBuffer snapshot) throws IOException {
+        // MicroRaft takes the next snapshot at a multiple of the interval, and assumes that it holds the entries before
+        // it.
+        LogPosition position = new LogPosition(term, Math.ceilDiv(minIndex, snapshotInterval) * snapshotInterval);
         SnapshotFile.writeSnapshot(disk, new Snapshot(position, snapshot));
         logFile.compactLog(position);
     }

@@ -1,6 +1,7 @@
 package io.epochlog.server;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.raft.RaftSettings;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
@@ -50,7 +51,11 @@ public final class RecoveryRunner {
                         new SecureRandom(),
                         new PrometheusMetrics(config.getMaxSeriesCount()));
                 ClusterRecovery.Options options = new ClusterRecovery.Options(
-                        config.getValue(Catalog.CONTROLLERS), brokers, lostBrokerIds, timeoutMs);
+                        config.getValue(Catalog.CONTROLLERS),
+                        config.applySettings(RaftSettings.DEFAULTS),
+                        brokers,
+                        lostBrokerIds,
+                        timeoutMs);
                 return ClusterRecovery.recoverMetadata(runtime, options)
                         .applyToEither(failure, Function.identity())
                         .get();

@@ -192,7 +192,7 @@ public final class SimulatedCluster {
         brokerIds.forEach(brokerId -> endpoints.put(
                 brokerId, settings.createBrokerSettings(brokerId).profile().peerEndpoint()));
         ClusterRecovery.Options options = new ClusterRecovery.Options(
-                NodeSettings.listControllerEndpoints(), endpoints, lostBrokerIds, timeoutMs);
+                NodeSettings.listControllerEndpoints(), settings.raft(), endpoints, lostBrokerIds, timeoutMs);
         return ClusterRecovery.recoverMetadata(simulation.getNode(controllerId).start(), options);
     }
 

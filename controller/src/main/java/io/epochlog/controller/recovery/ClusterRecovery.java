@@ -10,6 +10,7 @@ import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.raft.OfflineLog;
+import io.epochlog.raft.RaftSettings;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
@@ -55,7 +56,7 @@ public final class ClusterRecovery {
         this.result = result;
         this.runtime = runtime;
         this.options = options;
-        log = new OfflineLog(runtime.disk(), runtime.nodeId(), options.controllers());
+        log = new OfflineLog(runtime.disk(), runtime.nodeId(), options.controllers(), options.raft());
         ControllerState state = log.getSnapshot().hasRemaining()
                 ? ControllerState.restoreFrom(log.getSnapshot())
                 : new ControllerState();
@@ -268,6 +269,7 @@ public final class ClusterRecovery {
      */
     public record Options(
             Map<Integer, Endpoint> controllers,
+            RaftSettings raft,
             Map<Integer, Endpoint> brokers,
             Set<Integer> lostBrokerIds,
             long timeoutMs) {}

@@ -9,6 +9,7 @@ import static io.epochlog.simulator.scenario.Scenario.TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -186,6 +186,19 @@ final class RecoveryScenarioTest {
     }
 
     @Test
+    void nothingIsElectedUntilAMajorityHasPersistedTheGeneration() {
+        scenario.runForMs(500);
+        scenario.cluster.restoreControllers(Map.of());
+        runRecovery(100, Set.of()).join();
+        stallMetadataWrites(A, B);
+        scenario.cluster.endRecovery();
+        scenario.runForMs(2_500);
+        assertThat(scenario.getImage().getBrokers()).allMatch(BrokerState::live);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    @Test
     void failoverDoesNotWaitForTheBrokersCopies() {
         stallMetadataWrites(A, B, C);
         scenario.cluster.sendRequest(B, CREATE_NEWER_TOPIC, _ -> {});
@@ -344,7 +357,6 @@ final class RecoveryScenarioTest {
     }
 
     @Test
-    @Tag("long")
     void interruptedRecoveryIsRepeatedOnAnyController() {
         scenario.commitRecords(A, 10);
         scenario.cluster.restoreControllers(Map.of());
