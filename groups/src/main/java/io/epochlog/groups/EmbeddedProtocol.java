@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import org.apache.kafka.common.protocol.types.Schema;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the subscriptions and assignments that classic consumers embed in their requests, at a bounded cost. */
 final class EmbeddedProtocol {
-    /** A name of two bytes becomes several objects, and Kafka's parser takes quadratic time for equal names. */
+    /** A name of two bytes becomes several objects. */
     static final int MAX_NAME_COUNT = 20_000;
 
     private EmbeddedProtocol() {}
@@ -32,25 +33,26 @@ final class EmbeddedProtocol {
         }
     }
 
-    /** Returns null if {@code bytes} are malformed, and throws INVALID_REQUEST if they have too many names. */
+    /** Returns null if {@code bytes} are malformed, and throws INVALID_REQUEST if they have too many names or collisions. */
     static @Nullable ConsumerProtocolSubscription parseSubscription(byte[] bytes) {
-        return parseMessage(bytes, new ConsumerProtocolSubscription());
+        return parseMessage(bytes, new ConsumerProtocolSubscription(), ConsumerProtocolSubscription.SCHEMAS);
     }
 
     static @Nullable ConsumerProtocolAssignment parseAssignment(byte[] bytes) {
         return bytes.length == 0
                 ? new ConsumerProtocolAssignment()
-                : parseMessage(bytes, new ConsumerProtocolAssignment());
+                : parseMessage(bytes, new ConsumerProtocolAssignment(), ConsumerProtocolAssignment.SCHEMAS);
     }
 
-    private static <T extends ApiMessage> @Nullable T parseMessage(byte[] bytes, T message) {
+    private static <T extends ApiMessage> @Nullable T parseMessage(byte[] bytes, T message, Schema[] schemas) {
         try {
             BoundedReader reader = new BoundedReader(bytes);
-            short version = reader.readShort();
+            short version = (short) Math.min(reader.readShort(), message.highestSupportedVersion());
             if (version < 0) {
                 return null;
             }
-            message.read(reader, (short) Math.min(version, message.highestSupportedVersion()));
+            new CollisionScanner(reader.buffer().duplicate(), MAX_NAME_COUNT, 0, 1).scanMessage(schemas[version]);
+message.read(reader, version);
             return message;
         } catch (InvalidRequestException exception) {
             throw exception;

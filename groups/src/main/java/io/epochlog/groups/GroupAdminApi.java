@@ -108,9 +108,10 @@ final class GroupAdminApi {
     }
 
     void deleteGroups(RequestContext context, DeleteGroupsRequestData request, Consumer<ApiMessage> callback) {
-        runPerGroup(
+        ResponseBudget budget = new ResponseBudget(context.apiVersion());
+runPerGroup(
                 request.groupsNames().stream().distinct().toList(),
-                (shard, groupId) -> deleteGroup(shard, context, groupId),
+                (shard, groupId) -> budget.readWithinBudget(() -> deleteGroup(shard, context, groupId)),
                 (groupId, error) ->
                         new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()),
                 results -> callback.accept(

@@ -7,14 +7,18 @@ import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /**
- * Bounds the response to a request that names many groups. Groups beyond the budget get a retriable error, so a client
+ * Bounds the work and the response of a request that names many groups. Groups beyond the budget get a retriable error, so a client
  * receives them in later responses. Confined to the group thread.
  */
 final class ResponseBudget {
     private static final int MAX_RESPONSE_BYTES = 8 << 20;
 
-    private final short version;
+    /** Each group without members gets a state machine, which takes about 12 microseconds. */
+private static final int MAX_GROUP_COUNT = 5_000;
+
+private final short version;
     private long usedBytes;
+private int groupCount;
 
     ResponseBudget(short version) {
         this.version = version;
@@ -22,7 +26,7 @@ final class ResponseBudget {
 
     /** Returns the result of {@code reader}, or throws if the earlier results have used up the budget. */
     <T extends Message> T readWithinBudget(Supplier<T> reader) {
-        if (usedBytes > MAX_RESPONSE_BYTES) {
+        if (usedBytes > MAX_RESPONSE_BYTES || ++groupCount > MAX_GROUP_COUNT) {
             throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
         }
         T result = reader.get();

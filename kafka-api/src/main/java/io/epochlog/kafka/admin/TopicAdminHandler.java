@@ -1,5 +1,6 @@
 package io.epochlog.kafka.admin;
 
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.KafkaIds;
@@ -73,7 +74,7 @@ public final class TopicAdminHandler {
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
         context.refresher().refreshImage(imageCurrent -> {
-            DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+            DeleteTopicsResponseData response = new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<DeleteTopicState> entries = new DuplicateEntries<>(requestedTopics, this::identifyTopic);
             for (DeleteTopicState requested : entries.getDistinctEntries()) {

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.metadata;
 
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
@@ -224,7 +225,8 @@ public final class MetadataHandler {
                         .forEach(topic ->
                                 response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion())));
             } else {
-                Set<UUID> describedIds = new HashSet<>();
+                response.setTopics(new MetadataResponseTopicCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
+Set<UUID> describedIds = new HashSet<>();
                 for (MetadataRequestTopic requested : new LinkedHashSet<>(requestedTopics)) {
                     Topic topic = KafkaIds.findTopic(image, requested.name(), requested.topicId());
                     if (topic == null) {
