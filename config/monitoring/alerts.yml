@@ -149,6 +149,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A group cannot resume from a leader epoch that its partition has not reached. The log of {{ $labels.instance }} names the group.'
+      - alert: EpochlogGroupMemoryHigh
+        expr: epochlog_group_memory_used_percent{limit="offsets"} > 65 or epochlog_group_memory_used_percent{limit="members"} > 40
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} uses {{ $value }}% of group.{{ $labels.limit }}.max.bytes, and will soon refuse new groups.'
       - alert: EpochlogGroupBehind
         expr: |-
           sum by (job, group, topic) (clamp_min(

@@ -7,9 +7,9 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.types.CompactArrayOf;
 import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.TaggedFields;
+import org.apache.kafka.common.protocol.types.Type;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.protocol.types.Type;
 
 /**
  * Refuses a message whose keys would form large clusters in Kafka's keyed collections. Those use linear probing, and a
@@ -56,19 +56,21 @@ public final class CollisionScanner {
         for (int index = 0; index < schema.numFields() && !finished; index++) {
             Type type = schema.get(index).def.type;
             if (type.arrayElementType().isPresent()) {
-                readArray(type instanceof CompactArrayOf ? ByteUtils.readUnsignedVarint(body) - 1 : body.getInt(), type.arrayElementType().get());
+                readArray(
+                        type instanceof CompactArrayOf ? ByteUtils.readUnsignedVarint(body) - 1 : body.getInt(),
+                        type.arrayElementType().get());
             } else if (type instanceof TaggedFields) {
                 skipTaggedFields();
             } else {
                 Object value = Objects.requireNonNullElse(type.read(body), "");
-if (value instanceof String && nameHash == null) {
-nameHash = value.hashCode();
-} else if (value instanceof Integer number && firstInteger == null) {
-firstInteger = number;
-} else if (value instanceof Uuid && !value.equals(Uuid.ZERO_UUID)) {
-idHash = value.hashCode();
-topicIdCount++;
-}
+                if (value instanceof String && nameHash == null) {
+                    nameHash = value.hashCode();
+                } else if (value instanceof Integer number && firstInteger == null) {
+                    firstInteger = number;
+                } else if (value instanceof Uuid && !value.equals(Uuid.ZERO_UUID)) {
+                    idHash = value.hashCode();
+                    topicIdCount++;
+                }
             }
         }
         if (idHash != null) {
@@ -79,12 +81,16 @@ topicIdCount++;
 
     private void readArray(int length, Type elementType) {
         boolean keyed = depth < keyedDepth && !elementType.equals(Type.INT32);
-        finished = length > body.remaining() || (keyed && length > maxArrayLength) || (depth == 0 && Math.max(0, length) < minOuterLength);
+        finished = length > body.remaining()
+                || (keyed && length > maxArrayLength)
+                || (depth == 0 && Math.max(0, length) < minOuterLength);
         // For each slot, the number of probes that its entry took, or 0 if it is free.
         int[] probeCounts = new int[keyed && !finished ? 2 * Math.max(0, length) + 1 : 0];
         depth++;
         for (int index = 0; index < length && !finished; index++) {
-            Integer hash = elementType instanceof Schema schema ? readStruct(schema) : Integer.valueOf(elementType.read(body).hashCode());
+            Integer hash = elementType instanceof Schema schema
+                    ? readStruct(schema)
+                    : Integer.valueOf(elementType.read(body).hashCode());
             if (keyed && hash != null) {
                 insertHash(probeCounts, hash);
             }
@@ -124,7 +130,9 @@ topicIdCount++;
     private void addCost(long addedCost) {
         cost += addedCost;
         if (cost > MAX_COST || topicIdCount > MAX_TOPIC_ID_COUNT) {
-            throw new InvalidRequestException("the request repeats a topic, partition or other key too often, or has over " + MAX_TOPIC_ID_COUNT + " topic IDs or partitions of one topic");
+            throw new InvalidRequestException(
+                    "the request repeats a topic, partition or other key too often, or has over " + MAX_TOPIC_ID_COUNT
+                            + " topic IDs or partitions of one topic");
         }
     }
 

@@ -1,12 +1,12 @@
 package io.epochlog.groups;
 
-import org.apache.kafka.common.protocol.types.Schema;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.types.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the subscriptions and assignments that classic consumers embed in their requests, at a bounded cost. */
@@ -52,7 +52,7 @@ final class EmbeddedProtocol {
                 return null;
             }
             new CollisionScanner(reader.buffer().duplicate(), MAX_NAME_COUNT, 0, 1).scanMessage(schemas[version]);
-message.read(reader, version);
+            message.read(reader, version);
             return message;
         } catch (InvalidRequestException exception) {
             throw exception;

@@ -109,7 +109,7 @@ final class GroupAdminApi {
 
     void deleteGroups(RequestContext context, DeleteGroupsRequestData request, Consumer<ApiMessage> callback) {
         ResponseBudget budget = new ResponseBudget(context.apiVersion());
-runPerGroup(
+        runPerGroup(
                 request.groupsNames().stream().distinct().toList(),
                 (shard, groupId) -> budget.readWithinBudget(() -> deleteGroup(shard, context, groupId)),
                 (groupId, error) ->

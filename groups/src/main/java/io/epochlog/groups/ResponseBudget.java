@@ -14,11 +14,11 @@ final class ResponseBudget {
     private static final int MAX_RESPONSE_BYTES = 8 << 20;
 
     /** Each group without members gets a state machine, which takes about 12 microseconds. */
-private static final int MAX_GROUP_COUNT = 5_000;
+    private static final int MAX_GROUP_COUNT = 5_000;
 
-private final short version;
+    private final short version;
     private long usedBytes;
-private int groupCount;
+    private int groupCount;
 
     ResponseBudget(short version) {
         this.version = version;

@@ -1,9 +1,9 @@
 package io.epochlog.groups;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -152,10 +152,15 @@ class MemoryLimitTest {
         assertThat(createClient("x".repeat(513)).commitOffset(1, 0)).isEqualTo(Errors.INVALID_GROUP_ID);
         assertThat(createClient("x".repeat(512)).commitOffset(1, 0)).isEqualTo(Errors.NONE);
         ClassicMember member = new ClassicMember(fixture, 9);
-        member.subscriptionOverride = ByteBuffer.allocate(60_000).putShort((short) 1).putInt(0).putInt(-1).putInt(9_000).array();
-assertThat(fixture.awaitResponse(member.sendJoin()).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
-member.subscriptionOverride = null;
-member.topicNames = Collections.nCopies(EmbeddedProtocol.MAX_NAME_COUNT + 1, "");
+        member.subscriptionOverride = ByteBuffer.allocate(60_000)
+                .putShort((short) 1)
+                .putInt(0)
+                .putInt(-1)
+                .putInt(9_000)
+                .array();
+        assertThat(fixture.awaitResponse(member.sendJoin()).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
+        member.subscriptionOverride = null;
+        member.topicNames = Collections.nCopies(EmbeddedProtocol.MAX_NAME_COUNT + 1, "");
         assertThat(fixture.awaitResponse(member.sendJoin()).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
     }
 

@@ -31,9 +31,9 @@ final class ApiRegistry implements Session.FrameDecoder {
     /** A smaller frame cannot decode to much memory, so its entries are not counted. */
     private static final int MIN_COUNTED_FRAME_BYTES = 16 * 1024;
     /** A smaller frame has too few keys for their collisions to take long. */
-private static final int MIN_COLLIDING_FRAME_BYTES = 1_536;
+    private static final int MIN_COLLIDING_FRAME_BYTES = 1_536;
 
-/** The size of a partition ID, the element of the operator protocol's lists. */
+    /** The size of a partition ID, the element of the operator protocol's lists. */
     private static final int OPERATOR_ENTRY_BYTES = 20;
 
     private final Map<Short, Api> apisByKey = new TreeMap<>();
@@ -112,14 +112,14 @@ private static final int MIN_COLLIDING_FRAME_BYTES = 1_536;
                     ? OperatorProtocol.REQUEST_HEADER_VERSION
                     : ApiKeys.forId(apiKey).requestHeaderVersion(version);
             ByteBuffer countedFrame = sizeBytes >= MIN_COUNTED_FRAME_BYTES ? frame.duplicate() : null;
-header = new RequestHeaderData(new ByteBufferAccessor(frame), headerVersion);
-if (sizeBytes >= MIN_COLLIDING_FRAME_BYTES && apiKey != OperatorProtocol.API_KEY) {
-KeyCollisionCheck.checkRequest(ApiKeys.forId(apiKey), version, frame.duplicate(), maxEntryCount);
-}
-if (countedFrame != null) {
-sizeBytes += EntryCounter.ENTRY_HEAP_BYTES * countEntries(countedFrame, headerVersion);
-}
-} else if (apiKey == ApiKeys.API_VERSIONS.id) {
+            header = new RequestHeaderData(new ByteBufferAccessor(frame), headerVersion);
+            if (sizeBytes >= MIN_COLLIDING_FRAME_BYTES && apiKey != OperatorProtocol.API_KEY) {
+                KeyCollisionCheck.checkRequest(ApiKeys.forId(apiKey), version, frame.duplicate(), maxEntryCount);
+            }
+            if (countedFrame != null) {
+                sizeBytes += EntryCounter.ENTRY_HEAP_BYTES * countEntries(countedFrame, headerVersion);
+            }
+        } else if (apiKey == ApiKeys.API_VERSIONS.id) {
             // Version negotiation: of a future version, only the fixed start of the header can be parsed.
             header = new RequestHeaderData()
                     .setRequestApiKey(apiKey)

@@ -5,13 +5,26 @@ import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
+
 /** Applies the {@link CollisionScanner} to the requests that need it. */
 final class KeyCollisionCheck {
     /** The APIs with a keyed collection in the request, or in the response that repeats its entries. */
     static final Set<ApiKeys> KEYED_APIS = EnumSet.of(
-            ApiKeys.PRODUCE, ApiKeys.METADATA, ApiKeys.OFFSET_FOR_LEADER_EPOCH, ApiKeys.JOIN_GROUP, ApiKeys.OFFSET_DELETE, ApiKeys.DELETE_GROUPS,
-            ApiKeys.CREATE_TOPICS, ApiKeys.DELETE_TOPICS, ApiKeys.CREATE_PARTITIONS, ApiKeys.DELETE_RECORDS, ApiKeys.ALTER_CONFIGS,
-            ApiKeys.INCREMENTAL_ALTER_CONFIGS, ApiKeys.ELECT_LEADERS, ApiKeys.DESCRIBE_LOG_DIRS, ApiKeys.ALTER_REPLICA_LOG_DIRS);
+            ApiKeys.PRODUCE,
+            ApiKeys.METADATA,
+            ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+            ApiKeys.JOIN_GROUP,
+            ApiKeys.OFFSET_DELETE,
+            ApiKeys.DELETE_GROUPS,
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.DELETE_RECORDS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.ELECT_LEADERS,
+            ApiKeys.DESCRIBE_LOG_DIRS,
+            ApiKeys.ALTER_REPLICA_LOG_DIRS);
     /** Produce keys only its topics, so an ordinary request is not scanned. */
     private static final int MIN_SCANNED_PRODUCE_TOPICS = 100;
 

@@ -1,5 +1,7 @@
 package io.epochlog.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.systemtests.fixture.ClusterFixture;
@@ -16,6 +18,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
@@ -23,8 +26,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 
 /**
  * Groups that each commit once on 1,000 partitions, until the limit refuses one; then a failover, and then all offsets
@@ -39,7 +40,9 @@ class OffsetScaleTest {
     private static final int HEAP_BYTES_PER_GROUP = 11_000;
 
     @RegisterExtension
-    final ClusterFixture fixture = new ClusterFixture(ClusterSpec.DEFAULTS.withControllerCount(1).withSettings(Map.of("group.offsets.max.bytes", Long.toString(MAX_BYTES))));
+    final ClusterFixture fixture = new ClusterFixture(ClusterSpec.DEFAULTS
+            .withControllerCount(1)
+            .withSettings(Map.of("group.offsets.max.bytes", Long.toString(MAX_BYTES))));
 
     private final List<String> groupIds = new ArrayList<>();
     private long stepStartNanos = System.nanoTime();
@@ -52,7 +55,12 @@ class OffsetScaleTest {
         try (Admin admin = fixture.getClients().createAdmin()) {
             RandomGenerator random = new SplittableRandom(1);
             while (groupIds.size() % BATCH_GROUP_COUNT == 0) {
-                List<String> acceptedIds = commitOffsets(admin, random.longs(BATCH_GROUP_COUNT).mapToObj(number -> "group-" + Long.toHexString(number)).toList(), 0);
+                List<String> acceptedIds = commitOffsets(
+                        admin,
+                        random.longs(BATCH_GROUP_COUNT)
+                                .mapToObj(number -> "group-" + Long.toHexString(number))
+                                .toList(),
+                        0);
                 assertThat(acceptedIds).isNotEmpty();
                 groupIds.addAll(acceptedIds);
             }
@@ -70,7 +78,12 @@ class OffsetScaleTest {
             cluster.killNode(2);
             verifyOffsets(admin, sampleIds, 0);
             reportStep("restart, drain and SIGKILL, until one broker answers for all");
-            assertThat(admin.describeTopics(List.of("__consumer_offsets")).allTopicNames().get().get("__consumer_offsets").partitions()).allMatch(partition -> partition.leader().id() == 0);
+            assertThat(admin.describeTopics(List.of("__consumer_offsets"))
+                            .allTopicNames()
+                            .get()
+                            .get("__consumer_offsets")
+                            .partitions())
+                    .allMatch(partition -> partition.leader().id() == 0);
 
             verifyOffsets(admin, groupIds, 0);
             assertThat(commitOffsets(admin, sampleIds, 1)).isEqualTo(sampleIds);
@@ -85,14 +98,20 @@ class OffsetScaleTest {
         RandomGenerator random = new SplittableRandom(Objects.hash(groupId, round));
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         for (int index = 0; index < PARTITION_COUNT; index++) {
-            offsets.put(new TopicPartition(TOPIC, index), new OffsetAndMetadata(random.nextLong(1L << 35), Optional.of(random.nextInt(10)), ""));
+            offsets.put(
+                    new TopicPartition(TOPIC, index),
+                    new OffsetAndMetadata(random.nextLong(1L << 35), Optional.of(random.nextInt(10)), ""));
         }
         return offsets;
     }
 
     /** Returns the groups whose commit was accepted. */
-    private static List<String> commitOffsets(Admin admin, List<String> committingIds, int round) throws InterruptedException {
-        var results = committingIds.stream().map(groupId -> admin.alterConsumerGroupOffsets(groupId, createOffsets(groupId, round)).all()).toList();
+    private static List<String> commitOffsets(Admin admin, List<String> committingIds, int round)
+            throws InterruptedException {
+        var results = committingIds.stream()
+                .map(groupId -> admin.alterConsumerGroupOffsets(groupId, createOffsets(groupId, round))
+                        .all())
+                .toList();
         List<String> acceptedIds = new ArrayList<>();
         for (int index = 0; index < results.size(); index++) {
             try {
@@ -108,7 +127,10 @@ class OffsetScaleTest {
     private static void verifyOffsets(Admin admin, List<String> verifiedIds, int round) throws Exception {
         for (int start = 0; start < verifiedIds.size(); start += BATCH_GROUP_COUNT) {
             List<String> batch = verifiedIds.subList(start, Math.min(verifiedIds.size(), start + BATCH_GROUP_COUNT));
-            var offsetsByGroup = admin.listConsumerGroupOffsets(batch.stream().collect(Collectors.toMap(Function.identity(), _ -> new ListConsumerGroupOffsetsSpec()))).all().get();
+            var offsetsByGroup = admin.listConsumerGroupOffsets(batch.stream()
+                            .collect(Collectors.toMap(Function.identity(), _ -> new ListConsumerGroupOffsetsSpec())))
+                    .all()
+                    .get();
             assertThat(batch).allMatch(groupId -> createOffsets(groupId, round).equals(offsetsByGroup.get(groupId)));
         }
     }
@@ -117,7 +139,8 @@ class OffsetScaleTest {
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stepStartNanos);
         List<Long> heapMebibytes = fixture.getCluster().getBrokers().stream()
                 .filter(broker -> fixture.getCluster().getPid(broker.id()).isPresent())
-                .map(broker -> fixture.readSample(broker.id(), "jvm_memory_used_bytes{area=\"heap\"}") >> 20).toList();
+                .map(broker -> fixture.readSample(broker.id(), "jvm_memory_used_bytes{area=\"heap\"}") >> 20)
+                .toList();
         System.out.println(description + ": elapsedMs=" + elapsedMs + " usedHeapMiB=" + heapMebibytes);
         stepStartNanos = System.nanoTime();
     }

@@ -1,6 +1,5 @@
 package io.epochlog.kafka.admin;
 
-import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.KafkaIds;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,9 @@ public final class TopicAdminHandler {
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
         context.refresher().refreshImage(imageCurrent -> {
-            DeleteTopicsResponseData response = new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
+            DeleteTopicsResponseData response = new DeleteTopicsResponseData()
+                    .setResponses(
+                            new DeletableTopicResultCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<DeleteTopicState> entries = new DuplicateEntries<>(requestedTopics, this::identifyTopic);
             for (DeleteTopicState requested : entries.getDistinctEntries()) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaIds {
     private static final int MAX_TOPIC_CAPACITY = 100_000;
 
-private KafkaIds() {}
+    private KafkaIds() {}
 
     public static UUID toUuid(Uuid id) {
         return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
@@ -40,11 +40,11 @@ private KafkaIds() {}
         return broker.profile().rack().isEmpty() ? null : broker.profile().rack();
     }
 
-/**
- * Returns a size at which a response's collection of topics is never resized. Unknown IDs have no name, which is its key, and
- * a resize takes cubic time in the number of equal keys.
- */
-public static int computeTopicCapacity(int requestBytes) {
- return Math.min(requestBytes / (2 * Long.BYTES), MAX_TOPIC_CAPACITY) + 2;
-}
+    /**
+     * Returns a size at which a response's collection of topics is never resized. Unknown IDs have no name, which is its key, and
+     * a resize takes cubic time in the number of equal keys.
+     */
+    public static int computeTopicCapacity(int requestBytes) {
+        return Math.min(requestBytes / (2 * Long.BYTES), MAX_TOPIC_CAPACITY) + 2;
+    }
 }

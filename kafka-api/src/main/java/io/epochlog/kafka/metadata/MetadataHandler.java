@@ -1,6 +1,5 @@
 package io.epochlog.kafka.metadata;
 
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -225,8 +225,9 @@ public final class MetadataHandler {
                         .forEach(topic ->
                                 response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion())));
             } else {
-                response.setTopics(new MetadataResponseTopicCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
-Set<UUID> describedIds = new HashSet<>();
+                response.setTopics(
+                        new MetadataResponseTopicCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
+                Set<UUID> describedIds = new HashSet<>();
                 for (MetadataRequestTopic requested : new LinkedHashSet<>(requestedTopics)) {
                     Topic topic = KafkaIds.findTopic(image, requested.name(), requested.topicId());
                     if (topic == null) {
