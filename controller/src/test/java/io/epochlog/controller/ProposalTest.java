@@ -117,7 +117,7 @@ class ProposalTest {
         assertThat(getLineage(2)).containsExactly(new LineageEntry(2, 10, 0), root);
         assertThat(getLineage(3)).isEmpty();
         assertThat(cluster.sendRequest(new ControllerRequest.AllocateProducerIds()))
-                .isEqualTo(new ControllerReply.ProducerIdBlock(40_000, 1_000));
+                .isEqualTo(new ControllerReply.ProducerIdBlock(160_000_000, 4_000_000));
     }
 
     @Test
