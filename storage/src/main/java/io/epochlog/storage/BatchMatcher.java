@@ -20,6 +20,9 @@ final class BatchMatcher {
     /** How many of those are compared regardless of their timestamps, which an application can set in any order. */
     private static final int MIN_LOWER_EPOCH_BATCH_COUNT = 16;
 
+    /** Each new epoch drops a failed batch. Unlike a leader's count of failures, this bound survives elections. */
+    private static final int MAX_RENUMBERING_EPOCH_COUNT = 16;
+
     private final ByteBuffer batch;
     private final ProducerBatch received;
     private final ProducerBatch latest;
@@ -162,7 +165,7 @@ final class BatchMatcher {
             return new BatchMatch.Renumbered(renumberedOffset);
         }
         checkSkippedSequences(null);
-        if (possiblyRenumbered) {
+        if (possiblyRenumbered && received.epoch() - latest.epoch() <= MAX_RENUMBERING_EPOCH_COUNT) {
             return new BatchMatch.PossiblyRenumbered(latest.baseOffset());
         }
         // Only sarama rebuilds a batch under a new epoch, and it also reuses sequences.

@@ -314,6 +314,16 @@ class ProducerSequenceTest {
     }
 
     @Test
+    void boundsFailuresOfPossiblyRenumberedBatchesAcrossElections() {
+        assertResults(0, 2, "c", RETRY, "0");
+        for (int epoch = 1; epoch <= 16; epoch++) {
+            assertResult(epoch, 0, "b", FAIL);
+            moveLeader(1 + epoch % 3);
+        }
+        assertResult(17, 0, "b", "1");
+    }
+
+    @Test
     void failsOtherTimestampOnlyFromAnotherConnection() {
         assertResult(1, 0, "a", "0");
         timestampMs++;
