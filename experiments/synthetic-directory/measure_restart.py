@@ -28,8 +28,21 @@ def get_process_age_s(pid):
     return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
 
 
+def fill_wal(cluster_directory):
+    """Writes 200 MB to all partitions, so that the restart has a WAL to replay."""
+    servers = json.loads((cluster_directory / "cluster.json").read_text())["bootstrap_servers"]
+    subprocess.run(
+        [ROOT / "bin/epochlog", "produce", "history", "--key-separator", ":", "--timeout", "60s", "--bootstrap-server", servers],
+        input="".join(f"{key}:{'x' * 1000}\n" for key in range(200_000)),
+        check=True,
+        capture_output=True,
+        text=True,
+    )
+
+
 def measure_restart(cluster_directory, jcmd):
     log_file = cluster_directory / "logs" / "node-0.log"
+    fill_wal(cluster_directory)
     os.kill(get_broker_pid(cluster_directory), signal.SIGKILL)
     time.sleep(3)
     log_position = log_file.stat().st_size
@@ -45,11 +58,15 @@ def measure_restart(cluster_directory, jcmd):
         serving_time = time.monotonic()
     pid = get_broker_pid(cluster_directory)
     serving_s = get_process_age_s(pid) - (time.monotonic() - serving_time)
-    open_ms = re.search(r"Opened the log store.*durationMs=(\d+)", log_text).group(1)
+    replayed_bytes, open_ms = re.search(r"replayedBytes=(\d+), durationMs=(\d+)", log_text).groups()
     # Includes the first checkpoint, with its snapshot of the manifest and its search for orphan files.
     time.sleep(12)
     heap_bytes = int(run_command(jcmd, str(pid), "GC.class_histogram").split()[-1])
-    print(f"store_open_ms={open_ms} serving_after_s={serving_s:.2f} live_heap_mib={heap_bytes / 2**20:.1f}", flush=True)
+    print(
+        f"replayed_mib={int(replayed_bytes) >> 20} store_open_ms={open_ms}",
+        f"serving_after_s={serving_s:.2f} live_heap_mib={heap_bytes / 2**20:.1f}",
+        flush=True,
+    )
 
 
 if __name__ == "__main__":

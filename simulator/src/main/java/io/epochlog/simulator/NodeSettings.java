@@ -53,7 +53,7 @@ public record NodeSettings(
             GroupSettings.DEFAULTS.maxMemberBytes());
     private static final ScrubSettings SCRUB = new ScrubSettings(4_000);
 
-    static NodeSettings drawSettings(RandomGenerator random) {
+    static NodeSettings drawSettings(RandomGenerator random, StorageVariant variant) {
         StorageSettings storage =
                 random.nextInt(4) == 0 ? StorageSettings.TINY.withCacheBytes(16 * 1024) : StorageSettings.TINY;
         ReplicationSettings defaults = ReplicationSettings.DEFAULTS;
@@ -66,11 +66,13 @@ public record NodeSettings(
                 random.nextBoolean() ? defaults.lookupEpochCount() : 1,
                 random.nextInt(100, 1_000));
         ControllerSettings controller = ControllerSettings.DEFAULTS
+                .withInitialFeatureVersion(variant.initialFeatureVersion())
                 .withLeaderBalance(new ControllerSettings.LeaderBalance(250, random.nextInt(200, 5_000), 16))
                 .withDistribution(new ControllerSettings.Distribution(
                         random.nextInt(1, 20), random.nextBoolean() ? 500 : 1 << 20, random.nextInt(3) == 0 ? 1 : 32));
         return new NodeSettings(
-                storage.withAdoption(random.nextBoolean() ? AdoptionSettings.TINY : AdoptionSettings.DEFAULTS),
+                storage.withSegmentSizes(variant.segmentBytes(), storage.chunkBytes())
+                        .withAdoption(random.nextBoolean() ? AdoptionSettings.TINY : AdoptionSettings.DEFAULTS),
                 replication,
                 KafkaApiSettings.DEFAULTS,
                 controller,

@@ -38,6 +38,7 @@ public final class SeedRun {
     private final SimulatedCluster cluster;
     private final ReplicaChecker checker;
     private final List<FaultKind> kinds;
+    private final StorageVariant variant;
     private final List<ClientActor> actors = new ArrayList<>();
     private final Set<Long> producerIds = new HashSet<>();
 
@@ -45,7 +46,8 @@ public final class SeedRun {
         simulation = new Simulation(seed);
         random = simulation.getRandom();
         kinds = drawFaultKinds();
-        cluster = new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random));
+        variant = StorageVariant.drawVariant(seed, kinds);
+        cluster = new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant));
         checker = new ReplicaChecker(cluster);
     }
 
@@ -68,15 +70,16 @@ public final class SeedRun {
         cluster.startAllNodes();
         RestoreOperator restoreOperator = new RestoreOperator(cluster, producerIds);
         restoreOperator.backUpNewCluster();
-        Topic topic = cluster.createTopic("events", random.nextInt(1, 4), drawTopicSettings());
+        Topic topic = cluster.createTopic(
+                "events", Math.max(variant.minPartitionCount(), random.nextInt(1, 4)), drawTopicSettings());
 
-        cluster.getTimeline().recordEvent(null, "faults=" + kinds + " topic=" + topic.config());
+        cluster.getTimeline().recordEvent(null, "faults=" + kinds + " topic=" + topic.config() + " " + variant);
         startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
         simulation.runForMs(300);
 
         FaultInjector faults = new FaultInjector(cluster, topic, kinds, checker, restoreOperator);
         actors.forEach(actor -> actor.setFaultsActive(true));
-        simulation.runForMs(faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
+        variant.runWithUpgrade(cluster, faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
         cluster.getTimeline().recordEvent(null, "faults end");
         actors.forEach(actor -> actor.setFaultsActive(false));
         faults.repairAll();
@@ -277,6 +280,7 @@ public final class SeedRun {
                 counts.merge(Campaign.CONSUMER_DIVERGENCES, consumer.getDivergenceCount(), Long::sum);
             }
         }
+        counts.put(variant.getCounterName(cluster.getImage().getFeatureVersion()), 1L);
         return counts;
     }
 }

@@ -12,6 +12,11 @@ final class CampaignTest {
         Campaign.Report report = Campaign.runSeeds(1, 200, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
 
         assertThat(report.failures()).isEmpty();
+        assertThat(report.seedCountsByBranch())
+                .containsKeys(
+                        "runs_from_feature_version_1_to_1",
+                        "runs_from_feature_version_1_to_2",
+                        "runs_from_feature_version_2_to_2");
     }
 
     @Test

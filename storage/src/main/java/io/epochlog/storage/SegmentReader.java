@@ -147,6 +147,20 @@ final class SegmentReader {
         }
     }
 
+    /** Returns a verified heap copy of one batch that {@code segment} has in an extent. */
+    ByteBuffer readReferencedBatch(Segment segment, BatchReference reference) throws DamagedDataException {
+        ByteBuffer batch = ByteBuffer.allocate(reference.getBatchSize());
+        try {
+            extentReader.readVerified(List.of(reference), batch::put);
+        } catch (DamagedDataException e) {
+            throw e.locateIn(
+                    segment,
+                    BatchHeader.getBaseOffset(reference.header(), 0),
+                    BatchHeader.getEndOffset(reference.header(), 0));
+        }
+        return batch.flip();
+    }
+
     /** Returns consecutive chunks, from the one with {@code offset}, that hold about {@code maxBytes} after it. Only the first can be unreadable. */
     List<SegmentIndex.Entry> selectChunks(
             PartitionId partitionId, Segment segment, long offset, long endOffset, int maxBytes)

@@ -89,7 +89,7 @@ final class TimestampSearch {
             for (IndexPage page : listPages(reader, segment, minTimestampMs)) {
                 for (SegmentIndex.Entry chunk : listChunks(reader, segment, page)) {
                     if (chunk.maxTimestampMs() >= minTimestampMs
-                            && findFirstRecord(readChunk(reader, chunk), minTimestampMs)
+                            && searchChunk(reader, segment, chunk, minTimestampMs)
                                     instanceof TimestampLookup.Found found) {
                         return found;
                     }
@@ -120,7 +120,7 @@ final class TimestampSearch {
                 for (SegmentIndex.Entry chunk :
                         listChunks(reader, segment, page).reversed()) {
                     if (chunk.maxTimestampMs() > maxTimestampMs) {
-                        raiseMaxTimestamp(readChunk(reader, chunk));
+                        raiseMaxTimestamp(readChunk(reader, segment, chunk));
                     }
                 }
             }
@@ -147,9 +147,33 @@ final class TimestampSearch {
         return reader.getIndexReader().listChunks(partitionId, segment, page, startOffset, endOffset);
     }
 
-    private ByteBuffer readChunk(SegmentReader reader, SegmentIndex.Entry chunk) throws DamagedDataException {
+    /** Each batch in an extent takes a read of its own, so the copies of the headers select them. */
+    private TimestampLookup searchChunk(
+            SegmentReader reader, Segment segment, SegmentIndex.Entry chunk, long minTimestampMs)
+            throws DamagedDataException, RecordFormatException {
+        if (!chunk.referenced()) {
+            return findFirstRecord(readChunk(reader, segment, chunk), minTimestampMs);
+        }
+        for (BatchReference reference :
+                reader.readChunk(partitionId, segment, chunk).listReferences()) {
+            long offset = BatchHeader.getBaseOffset(reference.header(), 0);
+            if (offset >= segment.baseOffset()
+                    && offset < Math.min(endOffset, segment.endOffset())
+                    && BatchHeader.getMaxTimestampMs(reference.header(), 0) >= minTimestampMs
+                    && findFirstRecord(reader.readReferencedBatch(segment, reference), minTimestampMs)
+                            instanceof TimestampLookup.Found found) {
+                return found;
+            }
+        }
+        return new TimestampLookup.NotFound();
+    }
+
+    /** A slice can begin inside the chunk. */
+    private ByteBuffer readChunk(SegmentReader reader, Segment segment, SegmentIndex.Entry chunk)
+            throws DamagedDataException {
+        long offset = Math.max(chunk.baseOffset(), segment.baseOffset());
         return reader.readBatches(
-                partitionId, storedLog, chunk.baseOffset(), Math.min(endOffset, chunk.endOffset()), Integer.MAX_VALUE);
+                partitionId, storedLog, offset, Math.min(endOffset, chunk.endOffset()), Integer.MAX_VALUE);
     }
 
     private TimestampLookup findFirstRecord(ByteBuffer batches, long minTimestampMs) throws RecordFormatException {

@@ -73,6 +73,9 @@ public final class WalLogStore implements LogStore {
             // manifest.
 
             checkpointer.requestCleanup();
+            MissingSegmentSearch search = new MissingSegmentSearch(
+                    context, List.copyOf(store.state.getLogs()).iterator(), journal::reportDamage);
+            runtime.loop().scheduleMs(settings.checkpointDelayMs(), search::checkNextLog);
         }
         runtime.loop().execute(checkpointer::startCheckpointIfDue);
         store.registerGauges(runtime.metrics());

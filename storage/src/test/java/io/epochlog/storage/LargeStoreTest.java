@@ -24,7 +24,7 @@ class LargeStoreTest {
     private static final int LOG_COUNT = 1_333;
     private static final long MIB = 1 << 20;
     private static final long END_TIME_MS = 1_800_000_000_000L;
-    private static final int REAL_BYTES = 12_000_000;
+    private static final int REAL_BYTES = 30_000_000;
 
     private StoreFixture fixture;
     private AccessCounts counts;
@@ -63,8 +63,8 @@ class LargeStoreTest {
     @ParameterizedTest
     @ValueSource(ints = {1_000, 40_000})
     void lookupTakesThreeReads(int batchBytes) throws IOException {
-        // Chunks of 4 KiB give the index of a few megabytes as many pages as that of a full segment.
-        createDirectory(30, batchBytes, 10, 4096);
+        // Small chunks give the index of a few megabytes several pages.
+        createDirectory(30, batchBytes, 10, 32 * 1024);
         fixture.openStore();
         PartitionLog log = fixture.getLog();
         long firstOffset = log.getLogEndOffset();
@@ -78,10 +78,13 @@ class LargeStoreTest {
                     Compression.NONE,
                     END_TIME_MS + 1 + index));
             log.append(batches.getLast(), END_TIME_MS);
+            // Separates the batches in the WAL, so that each in an extent needs its own read.
+            TestBatches.appendBatch(
+                    fixture.observeLog(StoreFixture.createPartitionId(1)), TestBatches.Sequence.NONE, 1, batchBytes);
         }
         log.advanceHighWatermark(log.getLogEndOffset());
         fixture.forceCheckpoint();
-        assertThat(fixture.listFiles(".summary")).hasSize(1);
+        assertThat(fixture.listFiles(".summary")).anyMatch(path -> path.contains(StoreFixture.PARTITION + "/"));
 
         Set<Long> readCounts = new TreeSet<>();
         for (int step = 0; step <= 4; step++) {

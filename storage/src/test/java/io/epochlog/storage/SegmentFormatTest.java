@@ -102,6 +102,47 @@ class SegmentFormatTest {
     }
 
     @Test
+    void timestampLookupFindsRecordsOnBothSidesOfASliceBoundaryInsideAChunk() throws IOException {
+        openStore(StorageSettings.DEFAULTS);
+        for (int offset = 0; offset < 4; offset++) {
+            fixture.getLog()
+                    .append(
+                            TestBatches.createBatch(offset, 1, TestBatches.Sequence.NONE, 10, Compression.NONE, offset),
+                            0);
+        }
+        fixture.getLog().advanceHighWatermark(4);
+        fixture.forceCheckpoint();
+        fixture.node.kill();
+        StoreLoader loader = fixture.loadDirectory();
+        LogImage image = loader.getCheckpoint().logs().getFirst();
+        StoredLog split = new RangeReplacer((_, _) -> List.of(), _ -> {}).splitAt(image.storedLog(), 2);
+        loader.createCheckpointWriter()
+                .writeCheckpoint(
+                        loader.getCheckpoint().withLogs(List.of(image.withContent(image.history(), split)), List.of()));
+        fixture.openStore();
+
+        for (long offset : new long[] {0, 1, 2, 3}) {
+            TimestampLookup lookup = fixture.awaitResult(
+                    callback -> fixture.getLog().findOffsetByTimestamp(offset, Long.MAX_VALUE, callback));
+            assertThat(lookup).isEqualTo(new TimestampLookup.Found(offset, offset, 1));
+        }
+    }
+
+    @Test
+    void missingSegmentIsReportedSoonAfterStartUpWithoutARead() throws IOException {
+        fixture = StoreFixture.startStore(1);
+        fixture.appendEpoch(1, 12, 700);
+        fixture.forceCheckpoint();
+        fixture.node.kill();
+        fixture.disk.delete(fixture.listFiles(".segment").get(1));
+
+        fixture.openStore();
+        fixture.simulation.runForMs(2 * fixture.settings.checkpointDelayMs());
+
+        assertThat(fixture.getCount("damage_detections")).isEqualTo(1);
+    }
+
+    @Test
     void steadyLogPreallocatesUntilItsSegmentIsSealed() {
         openStore(StorageSettings.DEFAULTS);
         Set<Long> fileSizes = new TreeSet<>();

@@ -25,9 +25,9 @@ import java.util.stream.Collectors;
  *
  * @param batchBytes the size of a batch, which has one record per 1,000 bytes
  * @param endTimeMs the append time of the last batch
- * @param createsFiles whether to write segment and index files, or only the manifest
+ * @param sparse false for a disk without holes, on which segment files stay empty and get no index
  */
-public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolean createsFiles) {
+public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolean sparse) {
     private static final long BYTES_PER_SECOND = 50_000_000;
     private static final int RECORD_BYTES = 1_000;
     private static final int ENTRY_BYTES = 16 << 20;
@@ -110,6 +110,7 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
             while (log.getEnd().cumulativeBytes() + ENTRY_BYTES <= logBytes) {
                 log = appendSegment(log, fileId++);
             }
+            disk.syncDirectory(DataDirectory.getPartitionDirectory(partitionId));
             // Real batches then go to a new segment, and a producer lookup reads no synthetic index.
             Segment last = log.segments().getLast();
             ProducerSnapshot recent = ProducerSnapshot.createInMemory(last.endOffset(), ByteBuffer.allocate(0));
@@ -143,9 +144,7 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
             }
             segment = segment.withMarks(
                     segment.isFull(POLICY.getFullSizeBytes()) ? RetentionMarks.selectForFullSegment(marks) : marks);
-            if (shape.createsFiles()) {
-                writeFiles(segment, index);
-            }
+            writeFiles(segment, index);
             return previous.withSegments(segments.replaceLastSegment(segment), previous.batchEpochs());
         }
 
@@ -183,8 +182,14 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
 
         private void writeFiles(Segment segment, SegmentIndex.Builder index) throws IOException {
             disk.createDirectories(DataDirectory.getPartitionDirectory(partitionId));
+            if (!shape.sparse()) {
+                disk.open(segment.getPath(partitionId)).close();
+                return;
+            }
             try (DiskFile segmentFile = disk.open(segment.getPath(partitionId));
                     DiskFile indexFile = disk.open(segment.getIndexPath(partitionId))) {
+                // A broker takes a file that starts with a hole for a deleted one.
+                segmentFile.write(ByteBuffer.wrap(new byte[] {1}), 0);
                 segmentFile.write(ByteBuffer.allocate(1), segment.sizeBytes() - 1L);
                 index.writeTo(indexFile);
             }
