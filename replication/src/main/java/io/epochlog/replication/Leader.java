@@ -40,6 +40,10 @@ final class Leader implements Role, PartitionLeader {
     private final AppendQueue appends;
     private final Set<LeaderListener> listeners = new ObjectLinkedOpenHashSet<>(4);
 
+    /** A copy of {@code listeners} to iterate over, or null after a change. */
+    private LeaderListener @Nullable [] listenerSnapshot;
+
+    private int listenerChangeCount;
     private TopicConfig config = TopicConfig.DEFAULTS;
     private BatchLimits limits = BatchLimits.NONE;
     private int minInSyncCount;
@@ -122,11 +126,15 @@ final class Leader implements Role, PartitionLeader {
     @Override
     public void addListener(LeaderListener listener) {
         listeners.add(listener);
+        listenerSnapshot = null;
+        listenerChangeCount++;
     }
 
     @Override
     public void removeListener(LeaderListener listener) {
         listeners.remove(listener);
+        listenerSnapshot = null;
+        listenerChangeCount++;
     }
 
     @Override
@@ -181,6 +189,7 @@ final class Leader implements Role, PartitionLeader {
             log.advanceLogStart(offset);
             logStartBarrier = log.getHighWatermark();
             isr.announceBounds();
+            notifyListeners(LeaderListener::handleLogStartChange);
         }
     }
 
@@ -426,11 +435,12 @@ final class Leader implements Role, PartitionLeader {
     }
 
     private void notifyListeners(BiConsumer<LeaderListener, PartitionLeader> event) {
-        if (listeners.isEmpty()) {
-            return;
+        if (listenerSnapshot == null) {
+            listenerSnapshot = listeners.toArray(NO_LISTENERS);
         }
-        for (LeaderListener listener : listeners.toArray(NO_LISTENERS)) {
-            if (listeners.contains(listener)) {
+        int changeCount = listenerChangeCount;
+        for (LeaderListener listener : listenerSnapshot) {
+            if (listenerChangeCount == changeCount || listeners.contains(listener)) {
                 event.accept(listener, this);
             }
         }

@@ -7,4 +7,7 @@ public interface LeaderListener {
 
     /** The leadership ended, or {@link PartitionLeader#isServing} became false. */
     void handleInterruption(PartitionLeader leader);
+
+    /** The log start advanced. */
+    default void handleLogStartChange(PartitionLeader leader) {}
 }

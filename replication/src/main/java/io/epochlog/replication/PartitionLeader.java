@@ -56,6 +56,17 @@ public interface PartitionLeader {
      */
     void appendFromClient(ByteBuffer batch, long connectionId, Consumer<AppendResult> callback);
 
+    /**
+     * Like {@link #appendFromClient}, for the batch between the position and the limit of a heap buffer that the caller
+     * reuses after the call. The leader may stamp the batch there, and copies it if it has to wait.
+     */
+    default void appendInPlace(ByteBuffer batch, long connectionId, AppendCallback callback) {
+        appendFromClient(
+                ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining()),
+                connectionId,
+                result -> callback.handleResult(result.status(), result.baseOffset(), result.sequenceReused()));
+    }
+
     /** Like {@link #appendFromClient}, for the broker's own batches. */
     default void append(ByteBuffer batch, Consumer<AppendResult> callback) {
         appendFromClient(batch, NO_CONNECTION_ID, callback);
@@ -83,6 +94,11 @@ public interface PartitionLeader {
     /** Returns the high watermark for clients. It is never past the start of a gap that no committed record follows. */
     default long getLatestOffset() {
         return getGaps().skipBackward(getLog().getHighWatermark());
+    }
+
+    /** Returns the offset below which no transaction is open. Without transactions, that is the latest offset. */
+    default long getLastStableOffset() {
+        return getLatestOffset();
     }
 
     /** Returns the log start for clients: the offset of the first record, or the latest offset if there is none. */

@@ -19,6 +19,11 @@ public interface EventLoop extends Executor {
     /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
     Timer scheduleNanos(long delayNanos, Runnable task);
 
+    /** Queues a short task behind the socket events, timers and tasks that are ready. Call on this loop. */
+    default void executeAtLowPriority(Runnable task) {
+        execute(task);
+    }
+
     default long getMonotonicMs() {
         return getMonotonicNanos() / 1_000_000;
     }

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
  * @param loop the state thread; {@code network} and {@code random} are confined to it
  * @param threads starts further threads
  * @param disk the node's data directory
+ * @param batchingDelay follows the CPU utilization in the server, and is set at random in the simulator
  */
 public record NodeRuntime(
         int nodeId,
@@ -18,7 +19,21 @@ public record NodeRuntime(
         Disk disk,
         PeerNetwork network,
         RandomGenerator random,
-        Metrics metrics) {
+        Metrics metrics,
+        BatchingDelay batchingDelay) {
+
+    /** Starts with a batching delay of zero. */
+    public NodeRuntime(
+            int nodeId,
+            EventLoop loop,
+            ThreadSource threads,
+            Disk disk,
+            PeerNetwork network,
+            RandomGenerator random,
+            Metrics metrics) {
+        this(nodeId, loop, threads, disk, network, random, metrics, new BatchingDelay());
+    }
+
     /** Starts threads that live as long as the node. Their tasks may block on the disk or compute for long. */
     public interface ThreadSource {
         EventLoop startLoop(String threadName);

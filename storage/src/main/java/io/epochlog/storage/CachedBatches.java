@@ -152,6 +152,29 @@ final class CachedBatches {
         }
     }
 
+    /** Implements {@link PartitionLog#measureCached}. */
+    int measureBatches(CacheView view, long offset, long limitOffset, int maxBytes) {
+        int firstIndex = findIndex(offset);
+        if (offset < getBaseOffset(firstIndex) || getAddress(firstIndex) < view.getStartAddress()) {
+            return -1;
+        }
+        return (int)
+                (getCumulativeBytes(findEndIndex(firstIndex, limitOffset, maxBytes)) - getCumulativeBytes(firstIndex));
+    }
+
+    /** Implements {@link PartitionLog#copyCached}. */
+    long transferBatches(CacheView view, long offset, int totalBytes, ByteBuffer target) {
+        int index = findIndex(offset);
+        int endPosition = target.position() + totalBytes;
+        for (int position = target.position(); position < endPosition; index++) {
+            int sizeBytes = getSizeBytes(index);
+            view.readBytes(getAddress(index), target, position, sizeBytes);
+            position += sizeBytes;
+        }
+        target.position(endPosition);
+        return getBaseOffset(index);
+    }
+
     /** Returns the last batch without copying it, if it starts at {@code offset} and lies within one block of the view. */
     @Nullable
     ByteBuffer viewLastBatch(CacheView view, long offset) {

@@ -140,15 +140,13 @@ final class LogState {
     /** Implements {@link PartitionLog#readCached}. */
     @Nullable
     ByteBuffer readCached(CacheView view, long offset, long endOffset, int maxBytes) {
-        int firstIndex = batches.findIndex(offset);
-        if (offset < batches.getBaseOffset(firstIndex) || batches.getAddress(firstIndex) < view.getStartAddress()) {
+        int sizeBytes = batches.measureBatches(view, offset, endOffset, maxBytes);
+        if (sizeBytes < 0) {
             return null;
         }
-        int endIndex = batches.findEndIndex(firstIndex, endOffset, maxBytes);
-        ByteBuffer copy = ByteBuffer.allocate(
-                (int) (batches.getCumulativeBytes(endIndex) - batches.getCumulativeBytes(firstIndex)));
-        batches.copyBatches(view, firstIndex, endIndex, copy);
-        return copy;
+        ByteBuffer copy = ByteBuffer.allocate(sizeBytes);
+        batches.transferBatches(view, offset, sizeBytes, copy);
+        return copy.flip();
     }
 
     /** Returns the size of the batches from the last known boundary at or below the log start. */

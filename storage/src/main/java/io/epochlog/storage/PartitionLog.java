@@ -102,6 +102,15 @@ public interface PartitionLog {
     @Nullable
     ByteBuffer readCached(long offset, long endOffset, int maxBytes);
 
+    /** Returns the size of what {@link #readCached} would return, or -1 for null. */
+    int measureCached(long offset, long endOffset, int maxBytes);
+
+    /**
+     * Copies the {@code sizeBytes} that {@link #measureCached} has just returned for {@code offset} to the position of
+     * {@code target}, and advances that. Returns the offset after the last batch.
+     */
+    long copyCached(long offset, int sizeBytes, ByteBuffer target);
+
     /** Like {@link #readCached}, but the result may share the cache's memory, and is valid only until the store changes. */
     @Nullable
     ByteBuffer viewCached(long offset, long endOffset, int maxBytes);

@@ -192,6 +192,17 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public int measureCached(long offset, long endOffset, int maxBytes) {
+        checkReadRange(offset, endOffset);
+        return log.getCachedBatches().measureBatches(journal.getCache().getView(), offset, endOffset, maxBytes);
+    }
+
+    @Override
+    public long copyCached(long offset, int sizeBytes, ByteBuffer target) {
+        return log.getCachedBatches().transferBatches(journal.getCache().getView(), offset, sizeBytes, target);
+    }
+
+    @Override
     public @Nullable ByteBuffer viewCached(long offset, long endOffset, int maxBytes) {
         checkReadRange(offset, endOffset);
         CacheView view = journal.getCache().getView();

@@ -67,7 +67,7 @@ public final class IoLoop extends ThreadLoop {
         return nettyLoop;
     }
 
-    /** Queues a short task behind all socket events, timers and ordinary tasks. Call on this loop. */
+    @Override
     public void executeAtLowPriority(Runnable task) {
         nettyLoop.lowPriorityTasks.add(task);
     }

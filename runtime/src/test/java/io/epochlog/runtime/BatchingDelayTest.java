@@ -1,0 +1,42 @@
+package io.epochlog.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BatchingDelayTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
+
+    private final BatchingDelay delay = new BatchingDelay();
+
+    @BeforeEach
+    void saturateThread() {
+        delay.setMaxDelayMs(48);
+        delay.addExcessCpuNanos(60 * SECOND_NANOS);
+    }
+
+    @Test
+    void staysWithinMaximumAndReturnsToZeroWithoutWindup() {
+        assertThat(delay.getFetchDelayMs()).isEqualTo(48);
+        assertThat(delay.getCommitIntervalNanos()).isPositive();
+        delay.addExcessCpuNanos(-SECOND_NANOS / 2);
+        assertThat(List.of(
+                        delay.getFetchDelayMs(),
+                        delay.getAcknowledgementDelayMs(),
+                        delay.getCommitIntervalNanos(),
+                        delay.getPollIntervalNanos()))
+                .containsOnly(0L);
+    }
+
+    @Test
+    void doesNotShrinkWhileNetworkIsCongested() {
+        delay.setNetworkCongested(true);
+        delay.addExcessCpuNanos(-SECOND_NANOS);
+        assertThat(delay.getFetchDelayMs()).isEqualTo(48);
+        delay.setNetworkCongested(false);
+        delay.addExcessCpuNanos(-SECOND_NANOS);
+        assertThat(delay.getFetchDelayMs()).isZero();
+    }
+}
