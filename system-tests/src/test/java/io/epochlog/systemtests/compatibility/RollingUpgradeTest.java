@@ -1,5 +1,6 @@
 package io.epochlog.systemtests.compatibility;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.ClusterSpec;
@@ -65,6 +66,12 @@ class RollingUpgradeTest {
                     () -> control.runCommand("cluster", "finalize-upgrade").assertSuccess());
             appendAndReadBulkRecords();
 
+            load.assertFailover("refused rollback of a broker", () -> {
+                program.selectRelease(Release.PREVIOUS);
+                assertThatThrownBy(() -> restartNode(0)).hasMessageContainingAll("broker 0 exited during its start", "manifest.0");
+                program.selectRelease(Release.CURRENT);
+                restartNode(0);
+            });
             cluster.killCluster();
             cluster.startCluster();
             verifyCluster(load);
