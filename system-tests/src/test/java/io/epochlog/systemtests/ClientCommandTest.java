@@ -26,6 +26,7 @@ class ClientCommandTest {
     private final StockClients clients = CLUSTER.getClients();
 
     @Test
+    @Tag("long")
     void createsListsDescribesAndDeletesTopic() throws Exception {
         CLUSTER.runCommand("topic", "create", "orders", "--partitions", "2", "--config", "retention.ms=86400000")
                 .assertSuccess();

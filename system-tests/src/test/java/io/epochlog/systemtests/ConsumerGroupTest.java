@@ -75,6 +75,7 @@ class ConsumerGroupTest {
     }
 
     @Test
+    @Tag("long")
     void kcatKeepsAssignmentThroughCoordinatorFailover() throws Exception {
         String groupId = "failover-kcat";
         String topic = clients.createTopic(groupId, 6);

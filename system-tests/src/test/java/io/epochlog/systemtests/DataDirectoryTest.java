@@ -21,6 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node refuses a data directory that is not its own, and the directory's owner loses nothing. */
+@Tag("long")
 class DataDirectoryTest {
     /** The exit code of a server for an error that the operator must correct. */
     private static final int EXIT_CODE = 2;
@@ -53,7 +54,6 @@ class DataDirectoryTest {
     }
 
     @Test
-    @Tag("long")
     void refusesDirectoryOfAnotherCluster() throws Exception {
         int controllerId = ClusterSpec.FIRST_CONTROLLER_ID;
         try (TemporaryCluster other = TemporaryCluster.start(temporaryDirectory, ClusterSpec.DEFAULTS)) {

@@ -131,6 +131,7 @@ class KafkaToolsTest {
     }
 
     @Test
+    @Tag("long")
     void keepsRecordsDeletedAfterLeaderIsKilled() throws Exception {
         runTool("TopicCommand", "--create --topic trimmed --replica-assignment 2:1:0");
         List<LogRecord> records = clients.produceRecords("trimmed", 1_000);

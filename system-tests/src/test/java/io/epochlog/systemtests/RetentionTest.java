@@ -10,6 +10,7 @@ import io.epochlog.systemtests.fixture.StockClients;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -36,6 +37,7 @@ class RetentionTest {
     }
 
     @Test
+    @Tag("long")
     void keepsNewestBytesAcrossRebuildOfEveryReplica() throws Exception {
         String topic = clients.createTopic("bounded", 1, Map.of("retention.bytes", Integer.toString(RETENTION_BYTES)));
         List<LogRecord> acknowledged = clients.produceRecords(topic, 20_000);

@@ -149,6 +149,7 @@ class SecureClusterTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN", "certificate"})
+    @Tag("long")
     void kcatProducesAndConsumesInGroup(String mechanism) throws Exception {
         String name = superUser.createTopic("kcat-" + mechanism, 1);
         List<String> options = new ArrayList<>(List.of(

@@ -53,6 +53,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Misbehaving connections to the ports of a secure cluster whose nodes have a heap of 160 MiB. */
+@Tag("long")
 class SecurePortsTest {
     private static final int MAX_CONNECTIONS = 100;
     private static final int MIB = 1 << 20;
@@ -119,7 +120,6 @@ class SecurePortsTest {
     }
 
     @Test
-    @Tag("long")
     void silentConnectionsDoNotLockOutClientsOrPeers() throws Exception {
         for (int index = 0; index < 3 * MAX_CONNECTIONS; index++) {
             connect(kafkaPort);
@@ -138,7 +138,6 @@ class SecurePortsTest {
     }
 
     @Test
-    @Tag("long")
     void closesUnauthenticatedConnectionThatAnnouncesLargeRequestOrKeepsTalking() throws Exception {
         SSLContext anonymous = createContext(null, "ca.pem");
         Socket large = connectTls(anonymous, kafkaPort);
@@ -174,7 +173,6 @@ class SecurePortsTest {
     }
 
     @Test
-    @Tag("long")
     void closesConsumersThatTakeNoResponses() throws Exception {
         checkRoundTrip("unread");
         FetchRequestData fetch = new FetchRequestData()

@@ -1,7 +1,7 @@
 package io.epochlog.systemtests.compatibility;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
@@ -68,7 +68,8 @@ class RollingUpgradeTest {
 
             load.assertFailover("refused rollback of a broker", () -> {
                 program.selectRelease(Release.PREVIOUS);
-                assertThatThrownBy(() -> restartNode(0)).hasMessageContainingAll("broker 0 exited during its start", "manifest.0");
+                assertThatThrownBy(() -> restartNode(0))
+                        .hasMessageContainingAll("broker 0 exited during its start", "manifest.0");
                 program.selectRelease(Release.CURRENT);
                 restartNode(0);
             });

@@ -26,9 +26,9 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** P3 after committed records were given up: the Java consumer is told the exact offset where it diverged. */
 class ForcedElectionTest {
@@ -45,9 +45,18 @@ class ForcedElectionTest {
      * uncommitted tail. With the tail {@code 1:[5,10)} this is H24, where an answer from the leader's epoch history alone
      * would let the consumers continue at offset 8.
      */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 5})
-    void reportsExactDivergenceOffset(int tailLength) throws Exception {
+    @Test
+    void reportsExactDivergenceOffsetDespiteUncommittedTail() throws Exception {
+        checkDivergenceOffset(5);
+    }
+
+    @Test
+    @Tag("long")
+    void reportsExactDivergenceOffset() throws Exception {
+        checkDivergenceOffset(0);
+    }
+
+    private void checkDivergenceOffset(int tailLength) throws Exception {
         LocalCluster cluster = fixture.getCluster();
         StockClients clients = fixture.getClients();
         List<LogRecord> sharedRecords = clients.produceRecords(clients.createTopic(TOPIC, 1), 5);

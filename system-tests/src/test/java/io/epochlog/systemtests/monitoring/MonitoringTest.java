@@ -120,6 +120,7 @@ class MonitoringTest {
     }
 
     @Test
+    @Tag("long")
     void healthReportsFailedControllers() {
         JsonNode controllers = CLUSTER.runCommandInJvm("cluster", "health", "--wait", "--json")
                 .assertSuccess()
