@@ -58,7 +58,7 @@ public final class ProducerActor extends ClientActor {
     private long lastProgressMs;
     private int lastAcknowledgedSequence;
     private int lastAcknowledgedCount;
-    private boolean sequenceReused;
+    private boolean hadFinalError;
     private boolean reusePending;
     private int consecutiveFailureCount;
 
@@ -169,6 +169,7 @@ public final class ProducerActor extends ClientActor {
         if (++consecutiveFailureCount > MAX_CONSECUTIVE_FAILURE_COUNT) {
             throw committed.createViolation("progress", "every batch fails for " + this);
         }
+        hadFinalError = true;
         pendingBatches.remove(failed);
         if (behavior.numbering() == ProducerBehavior.Numbering.RENUMBER) {
             startEpoch(producerEpoch + 1);
@@ -177,7 +178,6 @@ public final class ProducerActor extends ClientActor {
             pendingBatches.clear();
             nextSequence = lastAcknowledgedSequence;
             reusePending = true;
-            sequenceReused = true;
         }
     }
 
@@ -259,9 +259,12 @@ public final class ProducerActor extends ClientActor {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
                 case INVALID_TIMESTAMP ->
                     content[0].timestamp() - brokerTimeMs > topic.config().getMaxTimestampAheadMs();
-                // Deleted records cannot be compared with reused or possibly renumbered sequences.
+                // Sequences prove nothing about deleted records once some were skipped, reused or renumbered.
                 case INVALID_RECORD ->
-                    overtaken || renumbered || (logStartOffset > 0 && (sequenceReused || producerEpoch > 0));
+                    overtaken
+                            || renumbered
+                            || (logStartOffset > 0
+                                    && (hadFinalError || committed.getForcedEpoch() >= 0 || producerEpoch > 0));
                 default -> false;
             };
         }
