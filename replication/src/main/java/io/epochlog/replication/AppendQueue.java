@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's batches from arrival to acknowledgement: admission (R4), deduplication (P4) and commit (R5). */
@@ -25,7 +24,7 @@ final class AppendQueue {
     private final ReplicationContext context;
     private final Leader leader;
     private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>(2);
-    private final Deque<PendingAcknowledgement> pendingAcknowledgements = new ArrayDeque<>(2);
+    private final AcknowledgementQueue acknowledgements;
     private final SequencePolicy policy;
     private final ComparisonQueue comparisons;
     private boolean loadingProducer;
@@ -36,6 +35,7 @@ final class AppendQueue {
         this.leaderSet = leaderSet;
         this.leader = leader;
         context = leaderSet.getContext();
+        acknowledgements = new AcknowledgementQueue(leaderSet.getAcknowledgementPool());
         policy = new SequencePolicy(leader, leaderSet.getRetryMemory(), context.clock());
         comparisons = new ComparisonQueue(leader.getLog(), leaderSet.getRetryMemory(), batches -> {
             batches.reversed().forEach(waitingBatches::addFirst);
@@ -44,22 +44,49 @@ final class AppendQueue {
     }
 
     boolean isEmpty() {
-        return waitingBatches.isEmpty() && pendingAcknowledgements.isEmpty() && comparisons.isEmpty();
+        return waitingBatches.isEmpty() && acknowledgements.isEmpty() && comparisons.isEmpty();
     }
 
     long getCommitLatencyMs() {
         return commitLatencyMs;
     }
 
-    void submitBatch(ByteBuffer batch, long connectionId, Consumer<AppendResult> callback) {
+    /**
+     * Appends a batch that needs neither a wait nor a refusal, and keeps no reference to it. For any other batch it returns
+     * false, and the caller uses {@link #submitBatch}.
+     */
+    boolean appendIfReady(ByteBuffer batch, AppendCallback callback) {
+        boolean nothingWaits = waitingBatches.isEmpty()
+                && !loadingProducer
+                && comparisons.isEmpty()
+                && !leaderSet.hasBackloggedQueues();
+        if (!nothingWaits || !leader.isAcceptingAppends() || !policy.isPlainAppend(batch, checkSequence(batch))) {
+            return false;
+        }
+        long nowMs = context.clock().getActiveMs();
+        leader.fillOffsetGap();
+        long baseOffset = leader.getLog().getLogEndOffset();
+        writeBatch(batch, nowMs);
+        AcknowledgementQueue.Node node = acknowledgements.addNode(
+                callback,
+                BatchHeader.getProducerId(batch, batch.position()),
+                leader.getLog().getLogEndOffset(),
+                nowMs);
+        node.setResult(Status.COMMITTED, baseOffset, false);
+        return true;
+    }
+
+    /** Takes over the buffer of {@code batch}. */
+    void submitBatch(ByteBuffer batch, long connectionId, AppendCallback callback) {
         if (!leader.isServing()) {
-            callback.accept(createRefusal(Status.NOT_LEADER));
+            callback.handleResult(Status.NOT_LEADER, -1, false);
             return;
         }
         waitingBatches.add(
                 new WaitingBatch(batch, connectionId, callback, context.clock().getActiveMs(), null));
         if (leaderSet.hasBackloggedQueues()) {
-            // Queues take turns; otherwise new batches would use all room, and the waiting ones would time out.
+            // Queues are served in order; otherwise new batches would use all capacity, and the waiting ones would time
+            // out.
             leaderSet.awaitDisk(this);
         } else {
             processWaiting();
@@ -94,27 +121,23 @@ final class AppendQueue {
 
     void acknowledgeCommitted() {
         long highWatermark = leader.getLog().getHighWatermark();
-        PendingAcknowledgement oldest = pendingAcknowledgements.peekFirst();
-        if (oldest != null && oldest.requiredOffset() <= highWatermark) {
-            commitLatencyMs = context.clock().getActiveMs() - oldest.arrivalMs();
-        }
-        while (!pendingAcknowledgements.isEmpty()
-                && pendingAcknowledgements.getFirst().requiredOffset() <= highWatermark) {
-            PendingAcknowledgement committed = pendingAcknowledgements.removeFirst();
-            committed.callback().accept(committed.result());
+        if (acknowledgements.hasAnswerDue(highWatermark)) {
+            commitLatencyMs = context.clock().getActiveMs() - acknowledgements.getOldestArrivalMs();
+            acknowledgements.answerCommitted(highWatermark);
         }
     }
 
     void failOverdue() {
+        if (isEmpty()) {
+            return;
+        }
         long oldestArrivalMs = Math.min(
                 waitingBatches.isEmpty()
                         ? Long.MAX_VALUE
                         : waitingBatches.getFirst().arrivalMs(),
-                pendingAcknowledgements.isEmpty()
-                        ? Long.MAX_VALUE
-                        : pendingAcknowledgements.getFirst().arrivalMs());
+                acknowledgements.getOldestArrivalMs());
         long minArrivalMs = context.clock().getActiveMs() - APPEND_TIMEOUT_MS;
-        if (!isEmpty() && (!leader.hasEnoughReplicas() || oldestArrivalMs < minArrivalMs)) {
+        if (!leader.hasEnoughReplicas() || oldestArrivalMs < minArrivalMs) {
             failAll(Status.NOT_ENOUGH_REPLICAS, Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
         }
         for (WaitingBatch batch : comparisons.removeArrivedBefore(minArrivalMs)) {
@@ -123,17 +146,16 @@ final class AppendQueue {
     }
 
     void failAll(Status waitingStatus, Status appendedStatus) {
-        List<PendingAcknowledgement> appended = List.copyOf(pendingAcknowledgements);
+        List<AcknowledgementQueue.Node> appended = acknowledgements.removeAll();
         List<WaitingBatch> waiting = comparisons.removeArrivedBefore(Long.MAX_VALUE);
         waiting.addAll(waitingBatches);
-        pendingAcknowledgements.clear();
         waitingBatches.clear();
         policy.clearRefusals();
         appended.stream()
-                .filter(pending -> pending.result().status() == Status.COMMITTED)
-                .forEach(pending -> policy.recordUndecidedBatch(pending.producerId(), pending.requiredOffset()));
-        appended.forEach(pending -> pending.callback().accept(createRefusal(appendedStatus)));
-        waiting.forEach(batch -> batch.callback().accept(createRefusal(waitingStatus)));
+                .filter(pending -> pending.getStatus() == Status.COMMITTED)
+                .forEach(pending -> policy.recordUndecidedBatch(pending.getProducerId(), pending.getRequiredOffset()));
+        appended.forEach(pending -> pending.getCallback().handleResult(appendedStatus, -1, false));
+        waiting.forEach(batch -> batch.sendRefusal(waitingStatus));
     }
 
     private SequenceCheck checkSequence(ByteBuffer batch) {
@@ -172,7 +194,7 @@ final class AppendQueue {
                     processBatch(waiting.withMatch(match), check);
                 }
             }
-            case Decision.Retry() -> waiting.callback().accept(createRefusal(Status.SEQUENCE_GAP));
+            case Decision.Retry() -> waiting.sendRefusal(Status.SEQUENCE_GAP);
             case Decision.Acknowledge(long requiredOffset, AppendResult result) -> {
                 context.metrics().duplicateBatches.increment();
                 awaitCommit(waiting, requiredOffset, result);
@@ -185,13 +207,13 @@ final class AppendQueue {
 
     private void refuseUndecided(WaitingBatch waiting) {
         policy.recordArrival(waiting);
-        waiting.callback().accept(createRefusal(Status.NOT_ENOUGH_REPLICAS));
+        waiting.sendRefusal(Status.NOT_ENOUGH_REPLICAS);
     }
 
     private void appendBatch(WaitingBatch waiting, BatchMatch.@Nullable StoredPrefix prefix) {
         if (!leader.hasDiskSpace()) {
             requestHandOver();
-            waiting.callback().accept(createRefusal(Status.DISK_FULL));
+            waiting.sendRefusal(Status.DISK_FULL);
             return;
         }
         PartitionLog log = leader.getLog();
@@ -200,13 +222,18 @@ final class AppendQueue {
         if (prefix != null) {
             reportedOffset = prefix.endOffset() == reportedOffset ? prefix.baseOffset() : -1;
         }
-        ByteBuffer batch = prefix == null ? waiting.bytes() : prefix.remainder();
+        writeBatch(
+                prefix == null ? waiting.bytes() : prefix.remainder(),
+                context.clock().getActiveMs());
+        awaitCommit(waiting, log.getLogEndOffset(), waiting.createResult(Status.COMMITTED, reportedOffset));
+    }
+
+    private void writeBatch(ByteBuffer batch, long nowMs) {
+        PartitionLog log = leader.getLog();
         BatchHeader.assignPosition(batch, batch.position(), log.getLogEndOffset(), leader.getEpoch());
         log.append(batch, context.getAppendTimeMs());
-        long endOffset = log.getLogEndOffset();
         context.metrics().appendedRecords.add(BatchHeader.getOffsetCount(batch, batch.position()));
-        leader.handleAppend(batch.remaining());
-        awaitCommit(waiting, endOffset, waiting.createResult(Status.COMMITTED, reportedOffset));
+        leader.handleAppend(batch.remaining(), nowMs);
     }
 
     /** P5: asks for a leader whose disk has space. */
@@ -221,19 +248,9 @@ final class AppendQueue {
     }
 
     private void awaitCommit(WaitingBatch waiting, long requiredOffset, AppendResult result) {
-        pendingAcknowledgements.add(new PendingAcknowledgement(
-                waiting.getProducerId(), requiredOffset, result, waiting.callback(), waiting.arrivalMs()));
+        acknowledgements
+                .addNode(waiting.callback(), waiting.getProducerId(), requiredOffset, waiting.arrivalMs())
+                .setResult(result.status(), result.baseOffset(), result.sequenceReused());
         acknowledgeCommitted();
     }
-
-    private static AppendResult createRefusal(Status status) {
-        return new AppendResult(status, -1);
-    }
-
-    private record PendingAcknowledgement(
-            long producerId,
-            long requiredOffset,
-            AppendResult result,
-            Consumer<AppendResult> callback,
-            long arrivalMs) {}
 }

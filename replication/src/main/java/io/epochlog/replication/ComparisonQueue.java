@@ -48,7 +48,7 @@ final class ComparisonQueue {
         if (check instanceof SequenceCheck.Duplicate(long baseOffset) && baseOffset >= log.getLogStartOffset()) {
             // The usual retry after a failover is a byte-for-byte copy of a cached batch.
             long endOffset = baseOffset + BatchHeader.getOffsetCount(bytes, 0);
-            ByteBuffer cached = log.viewCached(baseOffset, endOffset, 0);
+            ByteBuffer cached = log.readCached(baseOffset, endOffset, 0);
             if (cached != null && BatchHeader.hasSameContent(cached, bytes)) {
                 return new BatchMatch.Stored(baseOffset, endOffset);
             }

@@ -5,7 +5,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.protocol.LeaderMessage;
+import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
@@ -18,10 +18,12 @@ import io.epochlog.storage.PartitionLog;
 final class DeletionValidator {
     private DeletionValidator() {}
 
-    static void validateBounds(LeaderMessage.PartitionData data) {
-        if (data.logStartOffset() < 0 || data.logStartOffset() > data.highWatermark() || data.appendTimeMs() < 0) {
-            throw new MalformedDataException("logStartOffset=" + data.logStartOffset() + ", highWatermark="
-                    + data.highWatermark() + " and appendTimeMs=" + data.appendTimeMs() + " describe no log");
+    static void validateBounds(PartitionEntry entry) {
+        if (entry.getLogStartOffset() < 0
+                || entry.getLogStartOffset() > entry.getHighWatermark()
+                || entry.getAppendTimeMs() < 0) {
+            throw new MalformedDataException("logStartOffset=" + entry.getLogStartOffset() + ", highWatermark="
+                    + entry.getHighWatermark() + " and appendTimeMs=" + entry.getAppendTimeMs() + " describe no log");
         }
     }
 

@@ -4,7 +4,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.protocol.FollowerMessage;
-import io.epochlog.replication.protocol.LeaderMessage;
+import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.LogSnapshot;
@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Follower implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final Phase FETCHING = new Fetching();
 
     private final ReplicationContext context;
     private final FollowerSession session;
@@ -87,25 +88,26 @@ final class Follower implements Role {
         }
     }
 
-    void handleData(LeaderMessage.PartitionData data) {
+    void handleEntry(PartitionEntry entry) {
         if (!(phase instanceof Fetching)) {
             throw createPhaseError("records");
         }
-        DeletionValidator.validateBounds(data);
-        for (int index = 0; index < data.startedEpochs().size(); index++) {
-            int epoch = data.startedEpochs().get(index);
+        DeletionValidator.validateBounds(entry);
+        for (int index = 0; index < entry.getStartedEpochs().size(); index++) {
+            int epoch = entry.getStartedEpochs().get(index);
             if (epoch <= log.getEpochHistory().getLastEpoch() || epoch > getEpoch()) {
                 throw new MalformedDataException("epoch=" + epoch + " cannot follow position=" + log.getEndPosition()
                         + " under leaderEpoch=" + getEpoch());
             }
             log.startEpoch(epoch);
         }
-        if (data.batches().hasRemaining()) {
-            ReplicatedBatches.validateBatches(data.batches(), log.getEndPosition());
-            log.append(data.batches(), data.appendTimeMs() > 0 ? data.appendTimeMs() : context.getAppendTimeMs());
+        if (entry.hasBatches()) {
+            ByteBuffer batches = entry.getBatches();
+            ReplicatedBatches.validateBatches(batches, log.getEpochHistory().getLastEpoch(), log.getLogEndOffset());
+            log.append(batches, entry.getAppendTimeMs() > 0 ? entry.getAppendTimeMs() : context.getAppendTimeMs());
         }
-        log.advanceHighWatermark(Math.min(data.highWatermark(), log.getLogEndOffset()));
-        leaderLogStartOffset = data.logStartOffset();
+        log.advanceHighWatermark(Math.min(entry.getHighWatermark(), log.getLogEndOffset()));
+        leaderLogStartOffset = entry.getLogStartOffset();
         applyLeaderLogStart();
     }
 
@@ -201,7 +203,7 @@ final class Follower implements Role {
     }
 
     private void beginFetching() {
-        phase = new Fetching();
+        phase = FETCHING;
         session.sendRequest(this);
     }
 

@@ -2,7 +2,6 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one follower incarnation. Times are on the {@link ActiveClock}. */
@@ -11,14 +10,17 @@ final class FollowerProgress {
     private static final long KEEPING_UP_MS = 250;
 
     private static final int BACKPRESSURE_TIMEOUT_FACTOR = 3;
+    private static final long NO_LAG_TARGET = -1;
 
     private final BrokerIncarnation identity;
+    private final int leaderEpoch;
     private @Nullable Subscription subscription;
     private long detachedContactMs;
-    private LogPosition durablePosition = LogPosition.EMPTY;
+    private int durableEpoch = LogPosition.EMPTY.epoch();
+    private long durableOffset;
 
     /** The leader's log end at {@link #lagTargetMs}, if the follower has not reached it yet. */
-    private @Nullable LogPosition lagTarget;
+    private long lagTargetOffset = NO_LAG_TARGET;
 
     private long lagTargetMs;
     private boolean keepingUp;
@@ -36,7 +38,8 @@ final class FollowerProgress {
     /** Whether it was live and not stalled at the last review. */
     boolean healthy;
 
-    FollowerProgress(BrokerIncarnation identity, long nowMs) {
+    FollowerProgress(BrokerIncarnation identity, int leaderEpoch, long nowMs) {
+        this.leaderEpoch = leaderEpoch;
         this.identity = identity;
         detachedContactMs = nowMs;
     }
@@ -51,7 +54,7 @@ final class FollowerProgress {
     }
 
     LogPosition getDurablePosition() {
-        return durablePosition;
+        return new LogPosition(durableEpoch, durableOffset);
     }
 
     boolean isHealthyMember() {
@@ -64,7 +67,12 @@ final class FollowerProgress {
     }
 
     boolean isBehind() {
-        return lagTarget != null;
+        return lagTargetOffset != NO_LAG_TARGET;
+    }
+
+    /** Returns for how long the follower has been behind one log end. */
+    long getLagMs(long nowMs) {
+        return isBehind() ? nowMs - lagTargetMs : 0;
     }
 
     /**
@@ -72,7 +80,7 @@ final class FollowerProgress {
      * batch, so that it times out if it never grants more.
      */
     boolean isBacklogged() {
-        return lagTarget != null
+        return isBehind()
                 && isHealthyMember()
                 && subscription != null
                 && subscription.getSession().getScheduler().isLiveCreditExhausted();
@@ -93,20 +101,22 @@ final class FollowerProgress {
         }
     }
 
-    void recordLeaderEnd(PartitionLog log, long nowMs) {
-        if (lagTarget == null) {
-            lagTarget = log.getEndPosition();
+    /** Requires that the leader's epoch has started. */
+    void recordLeaderEnd(long leaderEndOffset, long nowMs) {
+        if (!isBehind()) {
+            lagTargetOffset = leaderEndOffset;
             lagTargetMs = nowMs;
         }
     }
 
-    void recordDurablePosition(LogPosition position, LogPosition leaderEnd, long nowMs) {
-        if (position.compareTo(durablePosition) > 0) {
-            durablePosition = position;
+    void recordDurablePosition(int epoch, long offset, long leaderEndOffset, long nowMs) {
+        if (epoch > durableEpoch || (epoch == durableEpoch && offset > durableOffset)) {
+            durableEpoch = epoch;
+            durableOffset = offset;
         }
-        if (lagTarget != null && durablePosition.compareTo(lagTarget) >= 0) {
+        if (isBehind() && durableEpoch == leaderEpoch && durableOffset >= lagTargetOffset) {
             keepingUp = nowMs - lagTargetMs <= KEEPING_UP_MS;
-            lagTarget = durablePosition.equals(leaderEnd) ? null : leaderEnd;
+            lagTargetOffset = durableOffset == leaderEndOffset ? NO_LAG_TARGET : leaderEndOffset;
             lagTargetMs = nowMs;
         }
     }
@@ -124,7 +134,7 @@ final class FollowerProgress {
      * leaderOverloaded}, any sync within {@code timeoutMs} counts as prompt, because the leader's own disk is saturated too.
      */
     boolean isStalled(long nowMs, long timeoutMs, boolean leaderOverloaded) {
-        long lagMs = lagTarget == null ? 0 : nowMs - lagTargetMs;
+        long lagMs = getLagMs(nowMs);
         boolean syncing = subscription != null
                 && subscription.getSession().getUnacknowledgedMs(nowMs)
                         <= (leaderOverloaded ? timeoutMs : timeoutMs / 2);

@@ -6,6 +6,8 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.replication.protocol.ClockReading;
 import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.LeaderMessage;
+import io.epochlog.replication.protocol.PartitionEntry;
+import io.epochlog.replication.protocol.ReusableResponse;
 import io.epochlog.runtime.PacedTask;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -138,6 +140,7 @@ final class FollowerSession {
     private final class Link implements PeerListener {
         private final PeerConnection connection;
         private final ClockExchange clockExchange;
+        private final ReusableResponse response = new ReusableResponse();
         private final Set<Follower> requesters = new LinkedHashSet<>();
 
         private final List<FollowerMessage.Departure> departures = new ArrayList<>();
@@ -171,8 +174,13 @@ final class FollowerSession {
             lastContactMs = lastReceiveMs;
             closedByLeader = false;
             clockExchange.handleContact();
+            if (response.decodeMessage(bytes, connection.getProtocolVersion())) {
+                handleResponse();
+                response.clearContent();
+                return;
+            }
             switch (connection.decodeMessage(LeaderMessage.CODEC, bytes)) {
-                case LeaderMessage.Response response -> handleResponse(response);
+                case LeaderMessage.Response _ -> throw new IllegalStateException("a Response was not decoded in place");
                 case LeaderMessage.Clock(ClockReading reading) -> clockExchange.handleReading(reading);
                 case LeaderMessage.SnapshotPart part -> handleSnapshotPart(part);
             }
@@ -188,22 +196,23 @@ final class FollowerSession {
         }
 
         /** R1: an unknown handle belongs to an epoch that the follower has left, and is ignored (H8). */
-        private void handleResponse(LeaderMessage.Response response) {
-            for (LeaderMessage.EpochAnswer answer : response.answers()) {
+        private void handleResponse() {
+            for (LeaderMessage.EpochAnswer answer : response.getAnswers()) {
                 Follower follower = followers.get(answer.handle());
                 if (follower != null) {
                     follower.handleAnswer(answer.epochEnds());
                 }
             }
-            for (LeaderMessage.PartitionData data : response.partitions()) {
-                Follower follower = followers.get(data.handle());
+            for (int index = 0; index < response.getEntryCount(); index++) {
+                PartitionEntry entry = response.getEntry(index);
+                Follower follower = followers.get(entry.getHandle());
                 if (follower != null) {
-                    follower.handleData(data);
+                    follower.handleEntry(entry);
                 }
             }
-            acknowledgeWhenDurable(++responseCount, response.liveBytes(), response.catchUpBytes());
-            if (response.probeSequence() != probeSequence) {
-                probeSequence = response.probeSequence();
+            acknowledgeWhenDurable(++responseCount, response.getLiveBytes(), response.getCatchUpBytes());
+            if (response.getProbeSequence() != probeSequence) {
+                probeSequence = response.getProbeSequence();
                 fetchDue = true;
                 fetchTask.requestRun();
             }

@@ -119,6 +119,20 @@ final class InSyncSet {
         return proposalVersion == NO_PROPOSAL;
     }
 
+    /** Returns whether the ISR is settled except for appends of the last tick, for which no timeout is near. */
+    boolean isSteady(long nowMs) {
+        for (int index = 0; index < followers.size(); index++) {
+            FollowerProgress follower = followers.get(index);
+            if (!follower.isHealthyMember()
+                    || follower.getSubscription() == null
+                    || follower.isDiskFull()
+                    || follower.getLagMs(nowMs) >= ReplicationSettings.TICK_INTERVAL_MS) {
+                return false;
+            }
+        }
+        return proposalVersion == NO_PROPOSAL;
+    }
+
     FollowerProgress attachFollower(BrokerIncarnation identity, Subscription subscription) {
         FollowerProgress follower = getOrAddFollower(identity);
         follower.attachSubscription(subscription);
@@ -134,11 +148,10 @@ final class InSyncSet {
         return false;
     }
 
-    void announceAppend(int sizeBytes) {
-        long nowMs = context.clock().getActiveMs();
+    void announceAppend(int sizeBytes, long nowMs) {
         for (int index = 0; index < followers.size(); index++) {
             FollowerProgress follower = followers.get(index);
-            follower.recordLeaderEnd(log, nowMs);
+            follower.recordLeaderEnd(log.getLogEndOffset(), nowMs);
             Subscription subscription = follower.getSubscription();
             if (subscription != null) {
                 subscription.handleAppend(sizeBytes);
@@ -255,9 +268,9 @@ final class InSyncSet {
             }
         }
         long nowMs = context.clock().getActiveMs();
-        FollowerProgress follower = new FollowerProgress(identity, nowMs);
+        FollowerProgress follower = new FollowerProgress(identity, epoch, nowMs);
         if (log.getEndPosition().epoch() == state.epoch()) {
-            follower.recordLeaderEnd(log, nowMs);
+            follower.recordLeaderEnd(log.getLogEndOffset(), nowMs);
         }
         followers.add(follower);
         return follower;

@@ -139,7 +139,22 @@ final class Leader implements Role, PartitionLeader {
 
     @Override
     public void appendFromClient(ByteBuffer batch, long connectionId, Consumer<AppendResult> callback) {
-        appends.submitBatch(batch, connectionId, callback);
+        appends.submitBatch(
+                batch,
+                connectionId,
+                (status, baseOffset, sequenceReused) ->
+                        callback.accept(new AppendResult(status, baseOffset, sequenceReused)));
+        startWatching();
+    }
+
+    @Override
+    public void appendInPlace(ByteBuffer batch, long connectionId, AppendCallback callback) {
+        if (!appends.appendIfReady(batch, callback)) {
+            appends.submitBatch(
+                    ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining()),
+                    connectionId,
+                    callback);
+        }
         startWatching();
     }
 
@@ -284,17 +299,22 @@ final class Leader implements Role, PartitionLeader {
                 || !context.medianClock().isReady();
     }
 
+    /** Returns whether a valid batch would be appended now, without a wait. */
+    boolean isAcceptingAppends() {
+        return isServing() && started && !isBacklogged() && hasEnoughReplicas() && hasDiskSpace();
+    }
+
     /** Precedes each append, since an earlier leader can have replicated only a part of the gap. */
     void fillOffsetGap() {
         if (log.getLogEndOffset() < gaps.getMinRecordOffset()) {
             ByteBuffer batches = GapBatches.createBatches(log.getLogEndOffset(), gaps.getMinRecordOffset(), epoch);
             log.append(batches, context.getAppendTimeMs());
-            handleAppend(batches.remaining());
+            handleAppend(batches.remaining(), context.clock().getActiveMs());
         }
     }
 
-    void handleAppend(int sizeBytes) {
-        isr.announceAppend(sizeBytes);
+    void handleAppend(int sizeBytes, long nowMs) {
+        isr.announceAppend(sizeBytes, nowMs);
     }
 
     FollowerProgress attachFollower(BrokerIncarnation follower, Subscription subscription) {
@@ -302,9 +322,7 @@ final class Leader implements Role, PartitionLeader {
         return isr.attachFollower(follower, subscription);
     }
 
-    void handleFollowerPosition(FollowerProgress follower, LogPosition position) {
-        follower.recordDurablePosition(
-                position, log.getEndPosition(), context.clock().getActiveMs());
+    void handleFollowerProgress(FollowerProgress follower) {
         if (follower.isHealthyMember()) {
             advanceHighWatermark();
         } else {
@@ -345,9 +363,18 @@ final class Leader implements Role, PartitionLeader {
         return config;
     }
 
-    /** Has {@link #reviewTimeouts} run on each tick until nothing is outstanding. */
+    /** Has {@link #handleTick} run on each tick until nothing is outstanding. */
     void startWatching() {
         setWatched(true);
+    }
+
+    /** Most leaders of a busy broker are watched only for their latest appends, and their ISR needs no review. */
+    void handleTick(long nowMs) {
+        if (!ended && epochCommitted && isr.isSteady(nowMs)) {
+            reviewRequests();
+        } else {
+            reviewTimeouts();
+        }
     }
 
     /** Checks every timeout, and proposes whatever change is due. */
@@ -361,6 +388,10 @@ final class Leader implements Role, PartitionLeader {
         } else {
             isr.proposeEpochStart();
         }
+        reviewRequests();
+    }
+
+    private void reviewRequests() {
         reviewConfirmation();
         appends.failOverdue();
         setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled()));
@@ -385,7 +416,7 @@ final class Leader implements Role, PartitionLeader {
         log.startEpoch(epoch);
         started = true;
         context.metrics().epochStarts.increment();
-        isr.announceAppend(0);
+        isr.announceAppend(0, context.clock().getActiveMs());
         leaderSet.handleEpochStart(this);
     }
 

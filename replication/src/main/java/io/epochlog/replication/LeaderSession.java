@@ -10,9 +10,9 @@ import io.epochlog.replication.protocol.FollowerMessage.EpochLookup;
 import io.epochlog.replication.protocol.FollowerMessage.FetchStart;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.replication.protocol.LeaderMessage.EpochAnswer;
+import io.epochlog.replication.protocol.ReusableResponse;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
@@ -22,18 +22,18 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's end of the session with one follower incarnation. It carries all their common partitions. */
 final class LeaderSession {
     private static final int SNAPSHOT_PART_BYTES = 4 << 20;
-    private static final int MAX_REUSED_WRITER_BYTES = 1 << 20;
+
     private static final Codec<LogSnapshot> SNAPSHOT_CODEC = Codec.deriveFrom(LogSnapshot.class);
 
     private final LeaderSet leaderSet;
@@ -42,12 +42,12 @@ final class LeaderSession {
     private final BrokerIncarnation follower;
     private final SendScheduler scheduler;
     private final ClockExchange clockExchange;
-    private final WireWriter reusedWriter;
+    private final ReusableResponse response = new ReusableResponse();
+    private final Consumer<ByteBuffer> responseEncoder;
     private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<PartitionId, EpochLookup> waitingLookups = new LinkedHashMap<>();
     private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
-    private final Deque<SentPosition> sentPositions = new ArrayDeque<>();
-    private List<EpochAnswer> unsentAnswers = new ArrayList<>();
+    private final SentPositions sentPositions = new SentPositions();
     private long sentResponseCount;
     private long sentProbeSequence;
     private final JoinGate joinGate;
@@ -58,18 +58,18 @@ final class LeaderSession {
     private long lastAcknowledgementMs;
 
     /** When {@link #sendResponse} last ran, at most a tick ago. */
-    private long lastTurnMs;
+    private long lastFillMs;
 
     private LeaderSession(LeaderSet leaderSet, PeerConnection connection, BrokerIncarnation follower) {
         this.leaderSet = leaderSet;
         this.connection = connection;
         this.follower = follower;
         context = leaderSet.getContext();
-        scheduler = new SendScheduler(leaderSet);
+        scheduler = new SendScheduler(leaderSet, response);
         clockExchange = new ClockExchange(context, connection);
-        reusedWriter = new WireWriter(0, connection.getProtocolVersion());
+        responseEncoder = target -> response.encodeMessage(target, connection.getProtocolVersion());
         lastContactMs = context.clock().getActiveMs();
-        lastTurnMs = lastContactMs;
+        lastFillMs = lastContactMs;
         joinGate = new JoinGate(lastContactMs);
     }
 
@@ -87,11 +87,7 @@ final class LeaderSession {
 
     /** Returns for how long the follower has had entries to sync and has acknowledged none. */
     long getUnacknowledgedMs(long nowMs) {
-        return sentPositions.isEmpty()
-                ? 0
-                : nowMs
-                        - Math.max(
-                                lastAcknowledgementMs, sentPositions.getFirst().sentMs());
+        return sentPositions.isEmpty() ? 0 : nowMs - Math.max(lastAcknowledgementMs, sentPositions.getOldestSentMs());
     }
 
     boolean isFollowerDiskFull() {
@@ -115,9 +111,9 @@ final class LeaderSession {
         subscriptions.remove(handle);
     }
 
-    /** Notes that the follower holds {@code position} once the next response is durable there. */
-    void recordSentPosition(Subscription subscription, LogPosition position) {
-        sentPositions.add(new SentPosition(sentResponseCount + 1, lastTurnMs, subscription, position));
+    /** Notes that the follower holds the log up to {@code epoch} and {@code offset} once the next response is durable there. */
+    void recordSentPosition(Subscription subscription, int epoch, long offset) {
+        sentPositions.addPosition(sentResponseCount + 1, lastFillMs, subscription, epoch, offset);
     }
 
     /** Runs {@code onAnswer} once the follower has answered a message that is sent after this call. */
@@ -141,9 +137,9 @@ final class LeaderSession {
     }
 
     private void sendNextResponse() {
-        lastTurnMs = context.clock().getActiveMs();
-        List<LeaderMessage.PartitionData> partitions = scheduler.collectData();
-        if (partitions.isEmpty() && !responseDue) {
+        lastFillMs = context.clock().getActiveMs();
+        scheduler.fillResponse();
+        if (response.getEntryCount() == 0 && !responseDue) {
             return;
         }
         if (!pendingProbes.isEmpty()) {
@@ -153,26 +149,12 @@ final class LeaderSession {
         if (reading != null) {
             connection.sendMessage(LeaderMessage.CODEC, new LeaderMessage.Clock(reading));
         }
-        int sizeEstimate = 64;
-        for (LeaderMessage.PartitionData partition : partitions) {
-            sizeEstimate += partition.batches().remaining() + 32;
-        }
-        WireWriter writer = sizeEstimate <= MAX_REUSED_WRITER_BYTES
-                ? reusedWriter.reset()
-                : new WireWriter(sizeEstimate, connection.getProtocolVersion());
-        LeaderMessage.CODEC.write(
-                writer,
-                new LeaderMessage.Response(
-                        unsentAnswers,
-                        partitions,
-                        scheduler.getLiveBytes(),
-                        scheduler.getCatchUpBytes(),
-                        sentProbeSequence));
-        connection.send(writer.toBuffer());
+        response.setCounters(scheduler.getLiveBytes(), scheduler.getCatchUpBytes(), sentProbeSequence);
+        connection.sendInPlace(response.getMaxEncodedBytes(), responseEncoder);
+        response.clearContent();
         sentResponseCount++;
-        unsentAnswers = new ArrayList<>();
         responseDue = false;
-        lastSendMs = lastTurnMs;
+        lastSendMs = lastFillMs;
     }
 
     /** R11. */
@@ -247,7 +229,7 @@ final class LeaderSession {
             List<LogPosition> epochEnds = lookup.epochs().stream()
                     .map(epoch -> log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
                     .toList();
-            unsentAnswers.add(new EpochAnswer(lookup.handle(), epochEnds));
+            response.getAnswers().add(new EpochAnswer(lookup.handle(), epochEnds));
             requestResponse();
         } else if (leader == null || leader.getEpoch() <= lookup.leaderEpoch()) {
             waitingLookups.put(lookup.partitionId(), lookup);
@@ -275,7 +257,8 @@ final class LeaderSession {
         Subscription subscription = new Subscription(this, start.handle(), leader, start.position());
         subscriptions.put(start.handle(), subscription);
         subscription.requestRecords();
-        recordSentPosition(subscription, start.position());
+        recordSentPosition(
+                subscription, start.position().epoch(), start.position().offset());
         requestResponse();
     }
 
@@ -284,10 +267,9 @@ final class LeaderSession {
             throw new MalformedDataException(
                     "durableResponseCount=" + responseCount + " exceeds sentResponseCount=" + sentResponseCount);
         }
-        while (!sentPositions.isEmpty() && sentPositions.getFirst().responseNumber() <= responseCount) {
-            SentPosition sent = sentPositions.removeFirst();
+        while (sentPositions.hasPositionWithin(responseCount)) {
             lastAcknowledgementMs = lastContactMs;
-            sent.subscription().handleDurablePosition(sent.position());
+            sentPositions.acknowledgeOldest(lastContactMs);
         }
     }
 
@@ -295,8 +277,6 @@ final class LeaderSession {
         responseDue = true;
         leaderSet.requestSend();
     }
-
-    private record SentPosition(long responseNumber, long sentMs, Subscription subscription, LogPosition position) {}
 
     private record PendingProbe(long sequence, Runnable onAnswer) {}
 

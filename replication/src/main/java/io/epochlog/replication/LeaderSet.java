@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.PacedTask;
 import io.epochlog.storage.PartitionLog;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,12 +34,16 @@ final class LeaderSet {
 
     private static final long SLOW_SYNC_MS = 100;
 
+    /** Most leaders leave the set of watched ones on each tick, and below this size it is not rehashed for that. */
+    private static final int MIN_WATCHED_CAPACITY = 512;
+
     private final ReplicationContext context;
     private final Map<PartitionId, Leader> leaders = new LinkedHashMap<>();
     private final Map<Integer, LeaderSession> sessions = new LinkedHashMap<>();
-    private final Set<Leader> watchedLeaders = new LinkedHashSet<>();
+    private final Set<Leader> watchedLeaders = new ObjectLinkedOpenHashSet<>(MIN_WATCHED_CAPACITY);
     private final Set<AppendQueue> backloggedQueues = new LinkedHashSet<>();
     private final RetryMemory retryMemory = new RetryMemory();
+    private final AcknowledgementQueue.Pool acknowledgementPool = new AcknowledgementQueue.Pool();
     private final MetadataRefresher refresher;
     private final RetentionTask retention;
     private final PacedTask sendTask;
@@ -74,6 +79,10 @@ final class LeaderSet {
 
     RetryMemory getRetryMemory() {
         return retryMemory;
+    }
+
+    AcknowledgementQueue.Pool getAcknowledgementPool() {
+        return acknowledgementPool;
     }
 
     MetadataRefresher getRefresher() {
@@ -226,8 +235,11 @@ final class LeaderSet {
         int tickMultiple = Math.clamp(Math.ceilDiv(sessions.size(), SESSIONS_PER_SEND_INTERVAL), 1, MAX_TICK_MULTIPLE);
         sendTask.setIntervalNanos(tickMultiple * context.settings().sendIntervalNanos());
         List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
-        retryMemory.expireStates(context.clock().getActiveMs());
-        reviewWatchedLeaders();
+        long nowMs = context.clock().getActiveMs();
+        retryMemory.expireStates(nowMs);
+        for (Leader leader : watchedLeaders.toArray(new Leader[0])) {
+            leader.handleTick(nowMs);
+        }
     }
 
     void close() {

@@ -60,12 +60,7 @@ public interface PartitionLeader {
      * Like {@link #appendFromClient}, for the batch between the position and the limit of a heap buffer that the caller
      * reuses after the call. The leader may stamp the batch there, and copies it if it has to wait.
      */
-    default void appendInPlace(ByteBuffer batch, long connectionId, AppendCallback callback) {
-        appendFromClient(
-                ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining()),
-                connectionId,
-                result -> callback.handleResult(result.status(), result.baseOffset(), result.sequenceReused()));
-    }
+    void appendInPlace(ByteBuffer batch, long connectionId, AppendCallback callback);
 
     /** Like {@link #appendFromClient}, for the broker's own batches. */
     default void append(ByteBuffer batch, Consumer<AppendResult> callback) {

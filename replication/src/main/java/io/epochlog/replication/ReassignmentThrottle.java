@@ -5,12 +5,12 @@ import io.epochlog.runtime.Metrics;
 import java.util.function.LongSupplier;
 
 /**
- * The token bucket that limits what one broker sends to the replicas that reassignments add. A turn is charged after it
- * has read, so the balance can be negative, and later turns wait until it is repaid. Confined to the state thread.
+ * The token bucket that limits what one broker sends to the replicas that reassignments add. A read is charged after it
+ * has completed, so the balance can be negative, and later reads wait until it is repaid. Confined to the state thread.
  */
 final class ReassignmentThrottle {
-    /** A turn, and the largest burst, are this many seconds at the current rate. */
-    private static final double TURN_SECONDS = 0.02;
+    /** A read, and the largest burst, are this many seconds at the current rate. */
+    private static final double BURST_SECONDS = 0.02;
 
     private static final long RETRY_INTERVAL_MS = 10;
 
@@ -22,7 +22,7 @@ final class ReassignmentThrottle {
     private long refillNanos;
     private boolean retryScheduled;
 
-    /** {@code retryTask} runs some time after a turn was refused. */
+    /** {@code retryTask} runs some time after a read was refused. */
     ReassignmentThrottle(EventLoop loop, LongSupplier bytesPerSecond, Metrics.Counter sentBytes, Runnable retryTask) {
         this.loop = loop;
         this.bytesPerSecond = bytesPerSecond;
@@ -31,11 +31,11 @@ final class ReassignmentThrottle {
         refillNanos = loop.getMonotonicNanos();
     }
 
-    /** Returns whether a turn may start now. */
-    boolean requestTurn() {
+    /** Returns whether a read may start now. */
+    boolean requestRead() {
         long nowNanos = loop.getMonotonicNanos();
         double rate = (double) bytesPerSecond.getAsLong();
-        balanceBytes = Math.min(balanceBytes + rate * (nowNanos - refillNanos) / 1e9, rate * TURN_SECONDS);
+        balanceBytes = Math.min(balanceBytes + rate * (nowNanos - refillNanos) / 1e9, rate * BURST_SECONDS);
         refillNanos = nowNanos;
         if (balanceBytes <= 0 && !retryScheduled) {
             retryScheduled = true;
@@ -47,8 +47,8 @@ final class ReassignmentThrottle {
         return balanceBytes > 0;
     }
 
-    int limitTurnBytes(int maxBytes) {
-        return (int) Math.clamp(bytesPerSecond.getAsLong() * TURN_SECONDS, 1, maxBytes);
+    int limitReadBytes(int maxBytes) {
+        return (int) Math.clamp(bytesPerSecond.getAsLong() * BURST_SECONDS, 1, maxBytes);
     }
 
     void recordSent(int byteCount) {

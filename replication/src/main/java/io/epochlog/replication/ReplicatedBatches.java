@@ -4,21 +4,17 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /** Checks batches from a leader before they enter the log. */
 final class ReplicatedBatches {
     private static final int MAGIC_POSITION = 16;
     private static final byte MAGIC = 2;
-    private static final int CRC_POSITION = 17;
-    private static final int CHECKSUMMED_POSITION = 21;
 
     private ReplicatedBatches() {}
 
-    /** Throws {@link MalformedDataException} unless {@code batches} are intact and continue a log at {@code end}. */
-    static void validateBatches(ByteBuffer batches, LogPosition end) {
-        CRC32C crc = new CRC32C();
-        long expectedOffset = end.offset();
+    /** Throws {@link MalformedDataException} unless {@code batches} are intact and continue a log at {@code endEpoch} and {@code endOffset}. */
+    static void validateBatches(ByteBuffer batches, int endEpoch, long endOffset) {
+        long expectedOffset = endOffset;
         for (int position = batches.position(); position < batches.limit(); ) {
             int remainingBytes = batches.limit() - position;
             int size = remainingBytes < BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getBatchSize(batches, position);
@@ -31,19 +27,17 @@ final class ReplicatedBatches {
                 throw new MalformedDataException(
                         "batch at offset=" + expectedOffset + " has magic=" + batches.get(position + MAGIC_POSITION));
             }
-            crc.reset();
-            crc.update(batches.slice(position + CHECKSUMMED_POSITION, size - CHECKSUMMED_POSITION));
-            if ((int) crc.getValue() != batches.getInt(position + CRC_POSITION)) {
+            if (BatchHeader.computeChecksumDifference(batches, position, size) != 0) {
                 throw new MalformedDataException("batch at offset=" + expectedOffset + " fails its CRC");
             }
             int epoch = BatchHeader.getLeaderEpoch(batches, position);
             long baseOffset = BatchHeader.getBaseOffset(batches, position);
             if (epoch < 0
-                    || epoch != end.epoch()
+                    || epoch != endEpoch
                     || baseOffset != expectedOffset
                     || BatchHeader.getOffsetCount(batches, position) < 1) {
                 throw new MalformedDataException("batch at " + new LogPosition(epoch, baseOffset)
-                        + " does not continue the log at " + new LogPosition(end.epoch(), expectedOffset));
+                        + " does not continue the log at " + new LogPosition(endEpoch, expectedOffset));
             }
             expectedOffset = BatchHeader.getEndOffset(batches, position);
             position += size;

@@ -7,7 +7,7 @@ package io.epochlog.replication;
  * @param stallTimeoutMs how long a follower may be silent, or take for one entry, before it leaves the ISR
  * @param liveWindowBytes bytes that one leader may send to caught-up replicas before they are durable
  * @param catchUpWindowBytes the same for replicas that are catching up
- * @param maxReadBytes bytes read from one partition in one turn
+ * @param maxReadBytes bytes read from one partition at a time
  * @param lookupEpochCount epochs that one truncation lookup carries
  */
 public record ReplicationSettings(

@@ -1,11 +1,10 @@
 package io.epochlog.replication;
 
-import io.epochlog.replication.protocol.LeaderMessage.PartitionData;
+import io.epochlog.replication.protocol.ReusableResponse;
+import io.epochlog.storage.CachedRun;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
 
 /**
  * Chooses what one session sends next. Caught-up replicas and those that catch up have separate queues and separate
@@ -22,21 +21,33 @@ final class SendScheduler {
     private final ReassignmentThrottle throttle;
     private final Credit liveCredit = new Credit();
     private final Credit catchUpCredit = new Credit();
-    private final Lane liveLane = new Lane(liveCredit);
-    private final Lane catchUpLane = new Lane(catchUpCredit);
-    private final Lane throttledLane = new Lane(catchUpCredit);
-    private List<Subscription> boundsQueue = new ArrayList<>();
-    private List<Subscription> retryQueue = new ArrayList<>();
-    private List<PartitionData> unsentData = new ArrayList<>();
+    private final SendQueue liveQueue = new SendQueue(liveCredit);
+    private final SendQueue catchUpQueue = new SendQueue(catchUpCredit);
+    private final SendQueue throttledQueue = new SendQueue(catchUpCredit);
+    private final Deque<Subscription> boundsQueue = new ArrayDeque<>();
+    private final Deque<Subscription> retryQueue = new ArrayDeque<>();
+    private final ReusableResponse response;
+    private final CachedRun cachedRun = new CachedRun();
     private int unsentDataBytes;
 
-    /** Bytes that were appended for the live lane and have not had their turn. */
+    /** Bytes that were appended for the live queue and are not sent yet. */
     private long queuedLiveBytes;
 
-    SendScheduler(LeaderSet leaderSet) {
+    SendScheduler(LeaderSet leaderSet, ReusableResponse response) {
+        this.response = response;
         this.leaderSet = leaderSet;
         throttle = leaderSet.getThrottle();
         maxReadBytes = leaderSet.getContext().settings().maxReadBytes();
+    }
+
+    /** Returns the next response. */
+    ReusableResponse getResponse() {
+        return response;
+    }
+
+    /** Returns an instance that the session's subscriptions share. */
+    CachedRun getCachedRun() {
+        return cachedRun;
     }
 
     long getLiveBytes() {
@@ -50,7 +61,7 @@ final class SendScheduler {
     void setLimits(long liveLimitBytes, long catchUpLimitBytes) {
         liveCredit.limitBytes = liveLimitBytes;
         catchUpCredit.limitBytes = catchUpLimitBytes;
-        if (hasReadyData() || throttledLane.isReady()) {
+        if (hasReadyData() || throttledQueue.isReady()) {
             leaderSet.requestSend();
         }
     }
@@ -66,22 +77,22 @@ final class SendScheduler {
 
     /** Returns whether unthrottled records wait for credit. */
     boolean isCatchingUp() {
-        return !catchUpLane.queue.isEmpty() || isLiveCreditExhausted();
+        return !catchUpQueue.subscriptions.isEmpty() || isLiveCreditExhausted();
     }
 
-    /** Returns whether {@link #collectData} would give another turn. */
+    /** Returns whether {@link #fillResponse} would serve another subscription. */
     boolean hasReadyData() {
-        return liveLane.isReady() || catchUpLane.isReady();
+        return liveQueue.isReady() || catchUpQueue.isReady();
     }
 
     void enqueueRecords(Subscription subscription) {
         if (subscription.isLive()) {
-            liveLane.queue.add(subscription);
+            liveQueue.subscriptions.add(subscription);
         } else if (subscription.isThrottled()) {
             // Partitions move one after another, so that a cancellation or a failure discards little.
-            throttledLane.queue.addFirst(subscription);
+            throttledQueue.subscriptions.addFirst(subscription);
         } else {
-            catchUpLane.queue.add(subscription);
+            catchUpQueue.subscriptions.add(subscription);
         }
         leaderSet.requestSend();
     }
@@ -90,24 +101,25 @@ final class SendScheduler {
         boundsQueue.add(subscription);
     }
 
-    /** Gives {@code subscription} its next turn after the next tick. */
+    /** Serves {@code subscription} again after the next tick. */
     void enqueueRetry(Subscription subscription) {
         retryQueue.add(subscription);
     }
 
     void handleTick() {
-        List<Subscription> boundsDue = boundsQueue;
-        List<Subscription> retriesDue = retryQueue;
-        boundsQueue = new ArrayList<>();
-        retryQueue = new ArrayList<>();
-        boundsDue.forEach(subscription -> subscription.sendBounds(unsentData::add));
-        retriesDue.forEach(Subscription::endTurn);
+        // A subscription that enqueues itself again waits for the next tick.
+        for (int count = boundsQueue.size(); count > 0; count--) {
+            boundsQueue.removeFirst().sendBounds();
+        }
+        while (!retryQueue.isEmpty()) {
+            retryQueue.removeFirst().completeSend();
+        }
         releaseUnthrottled();
     }
 
     /** A waiting replica may have become necessary to accept writes. */
     private void releaseUnthrottled() {
-        for (Iterator<Subscription> iterator = throttledLane.queue.iterator(); iterator.hasNext(); ) {
+        for (Iterator<Subscription> iterator = throttledQueue.subscriptions.iterator(); iterator.hasNext(); ) {
             Subscription subscription = iterator.next();
             if (!subscription.isThrottled()) {
                 iterator.remove();
@@ -116,28 +128,22 @@ final class SendScheduler {
         }
     }
 
-    /** Gives turns to the queued subscriptions while their lane has credit, and returns what is ready to send. */
-    List<PartitionData> collectData() {
-        serveLane(liveLane);
-        if (liveLane.queue.isEmpty()) {
+    /** Has the queued subscriptions add to the response while their queue has credit. The caller sends it at once. */
+    void fillResponse() {
+        serveQueue(liveQueue);
+        if (liveQueue.subscriptions.isEmpty()) {
             queuedLiveBytes = 0;
         }
-        serveLane(catchUpLane);
-        while (throttledLane.isReady() && throttle.requestTurn()) {
-            throttledLane.queue.removeFirst().takeTurn(throttledLane, throttle.limitTurnBytes(maxReadBytes));
+        serveQueue(catchUpQueue);
+        while (throttledQueue.isReady() && throttle.requestRead()) {
+            throttledQueue.subscriptions.removeFirst().sendNext(throttledQueue, throttle.limitReadBytes(maxReadBytes));
         }
-        if (unsentData.isEmpty()) {
-            return List.of();
-        }
-        List<PartitionData> data = unsentData;
-        unsentData = new ArrayList<>();
         unsentDataBytes = 0;
-        return data;
     }
 
-    private void serveLane(Lane lane) {
-        while (lane.isReady() && unsentDataBytes < MAX_RESPONSE_BYTES) {
-            lane.queue.removeFirst().takeTurn(lane, maxReadBytes);
+    private void serveQueue(SendQueue queue) {
+        while (queue.isReady() && unsentDataBytes < MAX_RESPONSE_BYTES) {
+            queue.subscriptions.removeFirst().sendNext(queue, maxReadBytes);
         }
     }
 
@@ -149,25 +155,25 @@ final class SendScheduler {
     }
 
     /** A queue of subscriptions, and the credit that they use. */
-    final class Lane {
-        private final Deque<Subscription> queue = new ArrayDeque<>();
+    final class SendQueue {
+        private final Deque<Subscription> subscriptions = new ArrayDeque<>();
         private final Credit credit;
 
-        private Lane(Credit credit) {
+        private SendQueue(Credit credit) {
             this.credit = credit;
         }
 
-        void sendData(PartitionData data) {
-            unsentData.add(data);
-            unsentDataBytes += data.batches().remaining();
-            credit.sentBytes += data.batches().remaining();
-            if (this == throttledLane) {
-                throttle.recordSent(data.batches().remaining());
+        /** Charges batches that were added to the response. */
+        void recordSent(int sizeBytes) {
+            unsentDataBytes += sizeBytes;
+            credit.sentBytes += sizeBytes;
+            if (this == throttledQueue) {
+                throttle.recordSent(sizeBytes);
             }
-            if (this == liveLane) {
-                queuedLiveBytes = Math.max(0, queuedLiveBytes - data.batches().remaining());
+            if (this == liveQueue) {
+                queuedLiveBytes = Math.max(0, queuedLiveBytes - sizeBytes);
             } else {
-                leaderSet.getContext().metrics().catchUpBytes.add(data.batches().remaining());
+                leaderSet.getContext().metrics().catchUpBytes.add(sizeBytes);
             }
         }
 
@@ -182,7 +188,7 @@ final class SendScheduler {
         }
 
         private boolean isReady() {
-            return !queue.isEmpty() && credit.sentBytes + credit.reservedBytes < credit.limitBytes;
+            return !subscriptions.isEmpty() && credit.sentBytes + credit.reservedBytes < credit.limitBytes;
         }
     }
 }

@@ -56,13 +56,21 @@ final class SequencePolicy {
         this.clock = clock;
     }
 
+    /** Returns whether {@link #decideBatch} would append the batch and note nothing: its producer had no recent error. */
+    boolean isPlainAppend(ByteBuffer batch, SequenceCheck check) {
+        return check instanceof SequenceCheck.Next
+                && !startsHigherEpoch(batch)
+                && findState(batch) == null
+                && leader.findLimitViolation(batch) == null;
+    }
+
     Decision decideBatch(WaitingBatch waiting, SequenceCheck check) {
-        RetryState knownState = findState(waiting);
+        RetryState knownState = findState(waiting.bytes());
         BatchMatch match = waiting.match();
         if (match != null) {
             return decideByContent(beginAttempt(waiting), check, match);
         }
-        if (check instanceof SequenceCheck.Next && !startsHigherEpoch(waiting)) {
+        if (check instanceof SequenceCheck.Next && !startsHigherEpoch(waiting.bytes())) {
             if (knownState != null
                     && knownState.hasReusedSequence()
                     && !knownState.isCurrentConnection(waiting.connectionId())) {
@@ -87,7 +95,7 @@ final class SequencePolicy {
 
     /** Notes a batch that needs no decision. It can fill a gap, so the producer's higher batches are not repeated. */
     void recordArrival(WaitingBatch waiting) {
-        RetryState state = findState(waiting);
+        RetryState state = findState(waiting.bytes());
         if (state != null) {
             state.removeRefusalsFrom(ProducerBatch.readFrom(waiting.bytes()));
         }
@@ -106,9 +114,8 @@ final class SequencePolicy {
     }
 
     /** A client renumbers its unacknowledged batches from 0 in a new epoch, although they may be stored. */
-    private static boolean startsHigherEpoch(WaitingBatch waiting) {
-        ByteBuffer bytes = waiting.bytes();
-        return waiting.getProducerId() != BatchHeader.NO_PRODUCER_ID
+    private static boolean startsHigherEpoch(ByteBuffer bytes) {
+        return BatchHeader.getProducerId(bytes, bytes.position()) != BatchHeader.NO_PRODUCER_ID
                 && BatchHeader.getFirstSequence(bytes, bytes.position()) == 0
                 && BatchHeader.getProducerEpoch(bytes, bytes.position()) > 0;
     }
@@ -221,8 +228,10 @@ final class SequencePolicy {
         return new Attempt(waiting, header, state, repeated);
     }
 
-    private @Nullable RetryState findState(WaitingBatch waiting) {
-        return statesByProducerId.isEmpty() ? null : statesByProducerId.get(waiting.getProducerId());
+    private @Nullable RetryState findState(ByteBuffer batch) {
+        return statesByProducerId.isEmpty()
+                ? null
+                : statesByProducerId.get(BatchHeader.getProducerId(batch, batch.position()));
     }
 
     private RetryState getOrCreateState(long producerId) {

@@ -1,9 +1,11 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.replication.protocol.LeaderMessage.PartitionData;
+import io.epochlog.replication.SendScheduler.SendQueue;
+import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.storage.AppendTime;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CachedRun;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
@@ -12,11 +14,9 @@ import io.epochlog.storage.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** A follower's fetch of one partition in one epoch, on the leader: the cursor up to which the log has been sent. */
 final class Subscription {
-    private static final ByteBuffer NO_BATCHES = ByteBuffer.allocate(0);
 
     private final LeaderSession session;
     private final int handle;
@@ -34,8 +34,8 @@ final class Subscription {
 
     private boolean reachedLogEnd;
 
-    /** Whether it is in a lane's queue, or reading. Only one turn is under way at a time. */
-    private boolean turnPending;
+    /** Whether it is in a send queue, or reading. Only one send is in progress at a time. */
+    private boolean sendPending;
 
     private boolean boundsPending;
     private boolean sentSinceTick;
@@ -86,15 +86,16 @@ final class Subscription {
         leader.startWatching();
     }
 
-    void handleDurablePosition(LogPosition position) {
+    void handleDurablePosition(int epoch, long offset, long nowMs) {
         if (!closed) {
-            leader.handleFollowerPosition(progress, position);
+            progress.recordDurablePosition(epoch, offset, log.getLogEndOffset(), nowMs);
+            leader.handleFollowerProgress(progress);
         }
     }
 
     void requestRecords() {
-        if (!turnPending) {
-            turnPending = true;
+        if (!sendPending) {
+            sendPending = true;
             session.getScheduler().enqueueRecords(this);
         }
     }
@@ -127,7 +128,7 @@ final class Subscription {
     }
 
     /** On a busy partition the next records carry the bounds, so this waits for a tick without any. */
-    void sendBounds(Consumer<PartitionData> sink) {
+    void sendBounds() {
         boundsPending = false;
         if (sentSinceTick) {
             sentSinceTick = false;
@@ -137,23 +138,23 @@ final class Subscription {
         if (!closed
                 && (sentHighWatermark != log.getHighWatermark()
                         || sentLogStartOffset != leader.getLogStartForFollower(cursorOffset))) {
-            sink.accept(createData(List.of(), NO_BATCHES, 0));
+            addEntry();
         }
     }
 
     /** Sends the history entries at the cursor, then batches up to the next entry. */
-    void takeTurn(SendScheduler.Lane lane, int maxBytes) {
+    void sendNext(SendQueue queue, int maxBytes) {
         if (closed) {
             return;
         }
         long readOffset = Math.max(cursorOffset, log.getLogStartOffset());
         if (readOffset > cursorOffset && readOffset != coveredLogStartOffset) {
-            sendSnapshot(lane);
+            sendSnapshot(queue);
             return;
         }
-        long endOffset = cursorEpoch == leader.getEpoch() ? log.getLogEndOffset() : sendEpochStarts(lane);
+        long endOffset = cursorEpoch == leader.getEpoch() ? log.getLogEndOffset() : sendEpochStarts();
         if (readOffset >= endOffset) {
-            endTurn();
+            completeSend();
             return;
         }
         if (isBlockedByFullDisk() && (cursorEpoch == leader.getEpoch() || leader.isEpochCommitted())) {
@@ -161,26 +162,25 @@ final class Subscription {
             session.getScheduler().enqueueRetry(this);
             return;
         }
-        // The response is encoded before the store next changes.
-        ByteBuffer batches = log.viewCached(readOffset, endOffset, maxBytes);
-        if (batches != null) {
-            sendBatches(lane, batches, log.listCachedAppendTimes(readOffset, BatchHeader.findEndOffset(batches)));
+        CachedRun run = session.getScheduler().getCachedRun();
+        if (log.findCachedRun(readOffset, endOffset, maxBytes, run)) {
+            sendCachedRun(queue, run);
             return;
         }
-        lane.beginRead();
+        queue.beginRead();
         log.read(readOffset, endOffset, maxBytes, ReadPriority.REBUILD, result -> {
-            lane.endRead();
+            queue.endRead();
             if (!closed) {
                 sendBatches(
-                        lane,
+                        queue,
                         result.getBatchesOrEmpty(),
                         result instanceof ReadResult.Batches read ? read.appendTimes() : List.of());
             }
         });
     }
 
-    void endTurn() {
-        turnPending = false;
+    void completeSend() {
+        sendPending = false;
         reachedLogEnd = cursorEpoch == leader.getEpoch() && cursorOffset == log.getLogEndOffset();
         if (!reachedLogEnd && !closed) {
             requestRecords();
@@ -188,7 +188,7 @@ final class Subscription {
     }
 
     /** R3: history entries are replicated in log order, empty epochs included. Returns where the cursor's epoch ends. */
-    private long sendEpochStarts(SendScheduler.Lane lane) {
+    private long sendEpochStarts() {
         List<Integer> startedEpochs = new ArrayList<>();
         EpochEntry next = log.getEpochHistory().findNextEntry(cursorEpoch);
         while (next != null && next.startOffset() == cursorOffset) {
@@ -197,16 +197,27 @@ final class Subscription {
             next = log.getEpochHistory().findNextEntry(cursorEpoch);
         }
         if (!startedEpochs.isEmpty()) {
-            lane.sendData(createData(startedEpochs, NO_BATCHES, 0));
+            addEntry().setStartedEpochs(startedEpochs);
             recordSentPosition();
         }
         return next == null ? log.getLogEndOffset() : next.startOffset();
     }
 
-    private void sendBatches(SendScheduler.Lane lane, ByteBuffer batches, List<AppendTime> appendTimes) {
+    private void sendCachedRun(SendQueue queue, CachedRun run) {
+        if (run.getBaseOffset() != cursorOffset) {
+            retryRead();
+            return;
+        }
+        cursorOffset = run.getEndOffset();
+        addEntry().setCachedBatches(log, run.getBaseOffset(), run.getSizeBytes(), run.getAppendTimeMs());
+        queue.recordSent(run.getSizeBytes());
+        recordSentPosition();
+        completeSend();
+    }
+
+    private void sendBatches(SendQueue queue, ByteBuffer batches, List<AppendTime> appendTimes) {
         if (!batches.hasRemaining() || BatchHeader.getBaseOffset(batches, batches.position()) != cursorOffset) {
-            coveredLogStartOffset = -1;
-            session.getScheduler().enqueueRetry(this);
+            retryRead();
             return;
         }
         // R11: each run of equal stamps is one entry, so that the follower's records keep their age.
@@ -217,18 +228,24 @@ final class Subscription {
                 cursorOffset = BatchHeader.getEndOffset(batches, position);
                 position += BatchHeader.getBatchSize(batches, position);
             }
-            lane.sendData(createData(List.of(), batches.slice(runPosition, position - runPosition), run.timeMs()));
+            addEntry().setBatches(batches, runPosition, position - runPosition, run.timeMs());
+            queue.recordSent(position - runPosition);
         }
         recordSentPosition();
-        endTurn();
+        completeSend();
+    }
+
+    private void retryRead() {
+        coveredLogStartOffset = -1;
+        session.getScheduler().enqueueRetry(this);
     }
 
     /** R11: the follower is below the log start. */
-    private void sendSnapshot(SendScheduler.Lane lane) {
+    private void sendSnapshot(SendQueue queue) {
         long logStartOffset = log.getLogStartOffset();
-        lane.beginRead();
+        queue.beginRead();
         log.createSnapshot(snapshot -> {
-            lane.endRead();
+            queue.endRead();
             if (closed) {
                 return;
             }
@@ -236,7 +253,7 @@ final class Subscription {
                 session.getScheduler().enqueueRetry(this);
             } else if (snapshot.offset() <= cursorOffset) {
                 coveredLogStartOffset = logStartOffset;
-                endTurn();
+                completeSend();
             } else {
                 // Data of this handle that is still queued must not arrive after the snapshot.
                 close();
@@ -248,12 +265,13 @@ final class Subscription {
 
     private void recordSentPosition() {
         sentSinceTick = true;
-        session.recordSentPosition(this, new LogPosition(cursorEpoch, cursorOffset));
+        session.recordSentPosition(this, cursorEpoch, cursorOffset);
     }
 
-    private PartitionData createData(List<Integer> startedEpochs, ByteBuffer batches, long appendTimeMs) {
+    /** Adds an entry with the current bounds to the next response. */
+    private PartitionEntry addEntry() {
         sentHighWatermark = log.getHighWatermark();
         sentLogStartOffset = leader.getLogStartForFollower(cursorOffset);
-        return new PartitionData(handle, startedEpochs, batches, sentHighWatermark, sentLogStartOffset, appendTimeMs);
+        return session.getScheduler().getResponse().addEntry(handle, sentHighWatermark, sentLogStartOffset);
     }
 }

@@ -3,7 +3,6 @@ package io.epochlog.replication;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 record WaitingBatch(
         ByteBuffer bytes,
         long connectionId,
-        Consumer<AppendResult> callback,
+        AppendCallback callback,
         long arrivalMs,
         @Nullable BatchMatch match) {
     long getProducerId() {
         return BatchHeader.getProducerId(bytes, bytes.position());
+    }
+
+    void sendRefusal(AppendResult.Status status) {
+        callback.handleResult(status, -1, false);
     }
 
     AppendResult createResult(AppendResult.Status status, long baseOffset) {

@@ -87,9 +87,17 @@ public final class BatchHeader {
 
     /** Returns the XOR of the stored and the actual CRC of {@code batch}, which is exactly one batch. */
     static int computeChecksumDifference(ByteBuffer batch) {
+        return computeChecksumDifference(batch.duplicate(), 0, batch.limit());
+    }
+
+    /** The same for the batch at {@code position}. To avoid a slice, it moves and then restores the bounds of {@code buffer}. */
+    public static int computeChecksumDifference(ByteBuffer buffer, int position, int sizeBytes) {
+        int savedPosition = buffer.position();
+        int savedLimit = buffer.limit();
         CRC32C checksum = new CRC32C();
-        checksum.update(batch.slice(ATTRIBUTES_POSITION, batch.limit() - ATTRIBUTES_POSITION));
-        return (int) checksum.getValue() ^ batch.getInt(CHECKSUM_POSITION);
+        checksum.update(buffer.limit(position + sizeBytes).position(position + ATTRIBUTES_POSITION));
+        buffer.limit(savedLimit).position(savedPosition);
+        return (int) checksum.getValue() ^ buffer.getInt(position + CHECKSUM_POSITION);
     }
 
     /** Returns whether arbitrary bytes at {@code position} are a whole batch that matches its CRC. */

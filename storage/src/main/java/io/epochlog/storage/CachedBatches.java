@@ -3,7 +3,6 @@ package io.epochlog.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The location and header fields of a log's most recent batches, in a ring of primitives. Confined to the state thread; a {@link #shareFrom shared} range can be read by any thread until
@@ -71,6 +70,10 @@ final class CachedBatches {
         return getField(index, MAX_TIMESTAMP);
     }
 
+    long getAppendTimeMs(int index) {
+        return getField(index, APPEND_TIME);
+    }
+
     /** Returns the producer's packed epoch and last sequence after the batch. */
     long getProducerState(int index) {
         long packed = getField(index, PRODUCER_SEQUENCE);
@@ -103,10 +106,22 @@ final class CachedBatches {
 
     /** Returns the index of the batch that contains {@code offset}: 0 if it is earlier, the count if it is later. */
     int findIndex(long offset) {
-        // Each batch holds at least one offset, so a search near the log end reads only the last elements.
-        int firstIndex = Math.clamp(count - (endOffset - offset), 0, count);
-        return firstIndex
-                + Search.countPrefix(count - firstIndex, index -> getBaseOffset(firstIndex + index + 1) <= offset);
+        // Nearly all searches end near the log end, so an exponential search from there reads the fewest cache lines.
+        int highIndex = count;
+        int lowIndex = count;
+        for (int step = 1; lowIndex > 0 && getBaseOffset(lowIndex) > offset; step *= 2) {
+            highIndex = lowIndex - 1;
+            lowIndex = Math.max(0, lowIndex - step);
+        }
+        while (lowIndex < highIndex) {
+            int middleIndex = (lowIndex + highIndex + 1) >>> 1;
+            if (getBaseOffset(middleIndex) <= offset) {
+                lowIndex = middleIndex;
+            } else {
+                highIndex = middleIndex - 1;
+            }
+        }
+        return lowIndex;
     }
 
     /** Adds the batch whose header is at {@code position} of {@code source}. Append times never decrease. */
@@ -155,7 +170,7 @@ final class CachedBatches {
     /** Implements {@link PartitionLog#measureCached}. */
     int measureBatches(CacheView view, long offset, long limitOffset, int maxBytes) {
         int firstIndex = findIndex(offset);
-        if (offset < getBaseOffset(firstIndex) || getAddress(firstIndex) < view.getStartAddress()) {
+        if (!isInView(view, firstIndex, offset)) {
             return -1;
         }
         return (int)
@@ -175,24 +190,27 @@ final class CachedBatches {
         return getBaseOffset(index);
     }
 
-    /** Returns the last batch without copying it, if it starts at {@code offset} and lies within one block of the view. */
-    @Nullable
-    ByteBuffer viewLastBatch(CacheView view, long offset) {
-        if (count == 0 || getBaseOffset(count - 1) != offset || getAddress(count - 1) < view.getStartAddress()) {
-            return null;
+    /** Implements {@link PartitionLog#findCachedRun}. */
+    boolean findRun(CacheView view, long offset, long limitOffset, int maxBytes, CachedRun run) {
+        int firstIndex = findIndex(offset);
+        if (!isInView(view, firstIndex, offset)) {
+            return false;
         }
-        long address = getAddress(count - 1);
-        int sizeBytes = getSizeBytes(count - 1);
-        ByteBuffer batch = view.getSlice(address, address + sizeBytes);
-        return batch.remaining() == sizeBytes ? batch : null;
+        run.setRange(this, firstIndex, findEndIndex(firstIndex, limitOffset, maxBytes, getAppendTimeMs(firstIndex)));
+        return true;
     }
 
     /** Returns the index after the batches from {@code firstIndex} that fit the limits, at least one. */
     int findEndIndex(int firstIndex, long limitOffset, int maxBytes) {
+        return findEndIndex(firstIndex, limitOffset, maxBytes, Long.MAX_VALUE);
+    }
+
+    private int findEndIndex(int firstIndex, long limitOffset, int maxBytes, long maxAppendTimeMs) {
         long limitBytes = getCumulativeBytes(firstIndex) + maxBytes;
         int endIndex = firstIndex + 1;
         while (endIndex < count
                 && getBaseOffset(endIndex) < limitOffset
+                && getAppendTimeMs(endIndex) <= maxAppendTimeMs
                 && getCumulativeBytes(endIndex + 1) <= limitBytes) {
             endIndex++;
         }
@@ -234,6 +252,10 @@ final class CachedBatches {
         if (count * 2L + MIN_CAPACITY < capacity) {
             reallocateFields();
         }
+    }
+
+    private boolean isInView(CacheView view, int index, long offset) {
+        return offset >= getBaseOffset(index) && getAddress(index) >= view.getStartAddress();
     }
 
     private void setEnd(RetentionMark end) {

@@ -7,34 +7,29 @@ import org.jspecify.annotations.Nullable;
  * One log's durable position, from its end position in each WAL frame that is not yet synced. Without a listener it is
  * computed on demand, so that a follower's log is not touched again when a frame completes. Confined to the state thread.
  */
-final class DurabilityTracker {
+final class DurabilityTracker implements Runnable {
+    private static final int FRAME_SEQUENCE = 0;
+    private static final int EPOCH = 1;
+    private static final int OFFSET = 2;
+    private static final int FIELD_COUNT = 3;
+
     private final WalWriter wal;
-    private final Runnable frameCallback = this::notifyListener;
+    private final LogState log;
     private @Nullable Runnable listener;
-    private LogPosition durablePosition;
+    private int durableEpoch;
+    private long durableOffset;
     private long awaitedSequence = -1;
 
-    /** The newest position that was not durable when it was last looked at. */
-    private @Nullable PendingPosition newest;
+    /** The positions that were not durable when they were last looked at, oldest first, and one for each frame. */
+    private final long[] pending = new long[WalWriter.MAX_PENDING_FRAME_COUNT * FIELD_COUNT];
 
-    /** A position in one frame, and those of earlier frames; the WAL has at most three frames that are not durable. */
-    private static final class PendingPosition {
-        final long frameSequence;
-        LogPosition position;
+    private int pendingLength;
 
-        @Nullable
-        PendingPosition earlier;
-
-        PendingPosition(long frameSequence, LogPosition position, @Nullable PendingPosition earlier) {
-            this.frameSequence = frameSequence;
-            this.position = position;
-            this.earlier = earlier;
-        }
-    }
-
-    DurabilityTracker(WalWriter wal, LogPosition durablePosition) {
+    DurabilityTracker(WalWriter wal, LogState log) {
         this.wal = wal;
-        this.durablePosition = durablePosition;
+        this.log = log;
+        durableEpoch = log.getEndPosition().epoch();
+        durableOffset = log.getLogEndOffset();
     }
 
     void setListener(@Nullable Runnable listener) {
@@ -42,53 +37,56 @@ final class DurabilityTracker {
     }
 
     LogPosition getDurablePosition() {
-        long durableSequence = wal.getDurableCursor().sequence();
-        PendingPosition later = null;
-        for (PendingPosition pending = newest; pending != null; pending = pending.earlier) {
-            if (pending.frameSequence <= durableSequence) {
-                durablePosition = pending.position;
-                if (later == null) {
-                    newest = null;
-                } else {
-                    later.earlier = null;
-                }
-                break;
-            }
-            later = pending;
-        }
-        return durablePosition;
+        applyDurableFrames();
+        return new LogPosition(durableEpoch, durableOffset);
     }
 
-    /** Records that the last WAL entry brought the log to {@code endPosition}. */
-    void recordEndPosition(LogPosition endPosition) {
+    /** Records that the last WAL entry brought the log to its current end position. */
+    void recordEndPosition() {
+        applyDurableFrames();
         long sequence = wal.getLastSequence();
-        getDurablePosition();
-        if (newest != null && newest.frameSequence == sequence) {
-            newest.position = endPosition;
-        } else {
-            newest = new PendingPosition(sequence, endPosition, newest);
+        if (pendingLength == 0 || pending[pendingLength - FIELD_COUNT + FRAME_SEQUENCE] != sequence) {
+            pendingLength += FIELD_COUNT;
         }
+        int base = pendingLength - FIELD_COUNT;
+        pending[base + FRAME_SEQUENCE] = sequence;
+        pending[base + EPOCH] = log.getHistory().getLastEpoch();
+        pending[base + OFFSET] = log.getLogEndOffset();
         if (listener != null && awaitedSequence != sequence) {
             awaitedSequence = sequence;
-            wal.awaitDurable(frameCallback);
+            wal.awaitDurable(this);
         }
     }
 
     /** R1: no write from before a truncation makes anything past {@code limit} durable. */
     void limitPositions(LogPosition limit) {
-        durablePosition = getMinimum(durablePosition, limit);
-        for (PendingPosition pending = newest; pending != null; pending = pending.earlier) {
-            pending.position = getMinimum(pending.position, limit);
+        if (getDurablePosition().compareTo(limit) > 0) {
+            durableEpoch = limit.epoch();
+            durableOffset = limit.offset();
+        }
+        for (int base = 0; base < pendingLength; base += FIELD_COUNT) {
+            if (new LogPosition((int) pending[base + EPOCH], pending[base + OFFSET]).compareTo(limit) > 0) {
+                pending[base + EPOCH] = limit.epoch();
+                pending[base + OFFSET] = limit.offset();
+            }
         }
     }
 
-    private void notifyListener() {
-        if (listener != null) {
+    /** Runs once a frame that changed the log is durable. */
+    @Override
+    public void run() {
+        if (listener != null && !log.isDeleted()) {
             listener.run();
         }
     }
 
-    private static LogPosition getMinimum(LogPosition first, LogPosition second) {
-        return first.compareTo(second) <= 0 ? first : second;
+    private void applyDurableFrames() {
+        while (pendingLength > 0
+                && pending[FRAME_SEQUENCE] <= wal.getDurableCursor().sequence()) {
+            durableEpoch = (int) pending[EPOCH];
+            durableOffset = pending[OFFSET];
+            pendingLength -= FIELD_COUNT;
+            System.arraycopy(pending, FIELD_COUNT, pending, 0, pendingLength);
+        }
     }
 }

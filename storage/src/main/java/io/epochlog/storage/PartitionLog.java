@@ -3,7 +3,6 @@ package io.epochlog.storage;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +90,11 @@ public interface PartitionLog {
      */
     long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes);
 
-    /** Returns the stamps of the batches from {@code offset} to {@code endOffset}, which {@link #viewCached} just returned. */
-    List<AppendTime> listCachedAppendTimes(long offset, long endOffset);
+    /**
+     * Sets {@code run} to the batches that {@link #readCached} would return, up to the first with another append time.
+     * Returns false if they are not in memory. {@link #copyCached} also accepts the size of a run.
+     */
+    boolean findCachedRun(long offset, long endOffset, int maxBytes, CachedRun run);
 
     /**
      * Returns a heap copy of whole batches, from the one that contains {@code offset} up to {@code endOffset} or {@code
@@ -110,10 +112,6 @@ public interface PartitionLog {
      * {@code target}, and advances that. Returns the offset after the last batch.
      */
     long copyCached(long offset, int sizeBytes, ByteBuffer target);
-
-    /** Like {@link #readCached}, but the result may share the cache's memory, and is valid only until the store changes. */
-    @Nullable
-    ByteBuffer viewCached(long offset, long endOffset, int maxBytes);
 
     /** Like {@link #readCached}, from wherever the batches are, with checksums verified. */
     void read(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback);

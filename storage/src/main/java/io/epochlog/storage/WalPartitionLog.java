@@ -27,7 +27,7 @@ final class WalPartitionLog implements PartitionLog {
         this.log = log;
         partitionId = log.getPartitionId();
         producers = new ProducerTracker(context, journal.getState(), log, damage -> journal.reportDamage(log, damage));
-        durability = new DurabilityTracker(journal.getWal(), log.getEndPosition());
+        durability = new DurabilityTracker(journal.getWal(), log);
     }
 
     @Override
@@ -62,14 +62,7 @@ final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void setDurabilityListener(@Nullable Runnable listener) {
-        durability.setListener(
-                listener == null
-                        ? null
-                        : () -> {
-                            if (!log.isDeleted()) {
-                                listener.run();
-                            }
-                        });
+        durability.setListener(listener);
     }
 
     @Override
@@ -85,7 +78,7 @@ final class WalPartitionLog implements PartitionLog {
     @Override
     public void startEpoch(int epoch) {
         applyEntry(new WalEntry.StartEpoch(partitionId, epoch, getHighWatermark()));
-        durability.recordEndPosition(getEndPosition());
+        durability.recordEndPosition();
     }
 
     @Override
@@ -123,7 +116,7 @@ final class WalPartitionLog implements PartitionLog {
         int firstIndex = log.getCachedBatches().getCount();
         journal.appendBatches(log, batches, appendTimeMs);
         producers.handleAppend(firstIndex);
-        durability.recordEndPosition(getEndPosition());
+        durability.recordEndPosition();
     }
 
     @Override
@@ -181,8 +174,9 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public List<AppendTime> listCachedAppendTimes(long offset, long endOffset) {
-        return log.getCachedBatches().listAppendTimes(offset, endOffset);
+    public boolean findCachedRun(long offset, long endOffset, int maxBytes, CachedRun run) {
+        checkReadRange(offset, endOffset);
+        return log.getCachedBatches().findRun(journal.getCache().getView(), offset, endOffset, maxBytes, run);
     }
 
     @Override
@@ -200,14 +194,6 @@ final class WalPartitionLog implements PartitionLog {
     @Override
     public long copyCached(long offset, int sizeBytes, ByteBuffer target) {
         return log.getCachedBatches().transferBatches(journal.getCache().getView(), offset, sizeBytes, target);
-    }
-
-    @Override
-    public @Nullable ByteBuffer viewCached(long offset, long endOffset, int maxBytes) {
-        checkReadRange(offset, endOffset);
-        CacheView view = journal.getCache().getView();
-        ByteBuffer batch = log.getCachedBatches().viewLastBatch(view, offset);
-        return batch != null ? batch : log.readCached(view, offset, endOffset, maxBytes);
     }
 
     @Override
@@ -376,14 +362,14 @@ final class WalPartitionLog implements PartitionLog {
         producers.prepareTruncation(position.offset());
         applyEntry(new WalEntry.Truncate(partitionId, position));
         durability.limitPositions(position);
-        durability.recordEndPosition(position);
+        durability.recordEndPosition();
     }
 
     private void applySnapshot(LogSnapshot snapshot) {
         applyEntry(new WalEntry.InstallSnapshot(partitionId, snapshot));
         producers.resetTable();
         durability.limitPositions(LogPosition.EMPTY);
-        durability.recordEndPosition(getEndPosition());
+        durability.recordEndPosition();
         journal.getCheckpointer().requestCleanup();
     }
 

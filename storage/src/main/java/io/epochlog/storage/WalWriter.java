@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: at most one frame is being written, which {@link WalReader} relies on.
  */
 final class WalWriter {
+    /** One frame is being written, one was sealed for the running checkpoint, and one is open. */
+    static final int MAX_PENDING_FRAME_COUNT = 3;
+
     private final StoreContext context;
     private final TailCache cache;
     private final WalFileSet files;

@@ -12,14 +12,17 @@ import java.util.zip.CRC32C;
 public sealed interface LeaderMessage {
     Codec<LeaderMessage> CODEC = Codec.deriveFrom(LeaderMessage.class);
 
+    int RESPONSE_TAG = 1;
+
     /**
-     * Everything that changed since the previous response.
+     * Everything that changed since the previous response. This record defines the format; sessions use {@link
+     * ReusableResponse}.
      *
      * @param liveBytes the total of record bytes sent to caught-up replicas in this session
      * @param catchUpBytes the same for replicas that are catching up
      * @param probeSequence the follower echoes a new value at once (R10)
      */
-    @WireTag(1)
+    @WireTag(RESPONSE_TAG)
     record Response(
             List<EpochAnswer> answers,
             List<PartitionData> partitions,

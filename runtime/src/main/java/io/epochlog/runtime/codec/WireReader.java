@@ -70,9 +70,14 @@ public final class WireReader {
     /** Returns a view of the source buffer. */
     public ByteBuffer readBytes() {
         int length = readCount();
-        ByteBuffer value = buffer.slice(buffer.position(), length);
-        buffer.position(buffer.position() + length);
-        return value;
+        return buffer.slice(skipBytes(length), length);
+    }
+
+    /** Skips a {@code length} that {@link #readCount} has just returned. Returns the number of bytes read before. */
+    public int skipBytes(int length) {
+        int position = buffer.position();
+        buffer.position(position + length);
+        return position;
     }
 
     public String readString() {

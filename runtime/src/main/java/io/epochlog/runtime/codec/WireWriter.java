@@ -2,26 +2,37 @@ package io.epochlog.runtime.codec;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
-/** Encodes values into a growing heap buffer. {@link WireReader} decodes them. */
+/** Encodes values into a growing heap buffer, or into the caller's buffer. {@link WireReader} decodes them. */
 public final class WireWriter {
+    public static final int MAX_VARINT_BYTES = 10;
+
     private final int version;
-    private byte[] bytes;
-    private int size;
+    private final boolean growable;
+    private ByteBuffer buffer;
 
     public WireWriter(int initialCapacity) {
         this(initialCapacity, Codec.FIRST_VERSION);
     }
 
     public WireWriter(int initialCapacity, int version) {
-        bytes = new byte[initialCapacity];
+        this(ByteBuffer.allocate(initialCapacity), version, true);
+    }
+
+    /** Writes at the position of {@code target}, which must have space for everything, and advances that. */
+    public WireWriter(ByteBuffer target, int version) {
+        this(target, version, false);
+    }
+
+    private WireWriter(ByteBuffer buffer, int version, boolean growable) {
+        this.buffer = buffer;
         this.version = version;
+        this.growable = growable;
     }
 
     /** Discards the bytes written so far, and invalidates the buffers from {@link #toBuffer}. */
     public WireWriter reset() {
-        size = 0;
+        buffer.clear();
         return this;
     }
 
@@ -31,13 +42,13 @@ public final class WireWriter {
 
     /** Writes a zigzag varint. */
     public WireWriter writeLong(long value) {
-        ensureCapacity(10);
+        ensureCapacity(MAX_VARINT_BYTES);
         long remainingBits = (value << 1) ^ (value >> 63);
         while ((remainingBits & ~0x7FL) != 0) {
-            bytes[size++] = (byte) (remainingBits | 0x80);
+            buffer.put((byte) (remainingBits | 0x80));
             remainingBits >>>= 7;
         }
-        bytes[size++] = (byte) remainingBits;
+        buffer.put((byte) remainingBits);
         return this;
     }
 
@@ -50,8 +61,7 @@ public final class WireWriter {
         int length = value.remaining();
         writeLong(length);
         ensureCapacity(length);
-        value.get(value.position(), bytes, size, length);
-        size += length;
+        buffer.put(buffer.position(), value, value.position(), length).position(buffer.position() + length);
         return this;
     }
 
@@ -60,17 +70,18 @@ public final class WireWriter {
     }
 
     public int getSize() {
-        return size;
+        return buffer.position();
     }
 
     /** Returns the bytes written so far, without copying them. */
     public ByteBuffer toBuffer() {
-        return ByteBuffer.wrap(bytes, 0, size).slice();
+        return buffer.slice(0, buffer.position());
     }
 
     private void ensureCapacity(int additionalBytes) {
-        if (bytes.length - size < additionalBytes) {
-            bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, Math.addExact(size, additionalBytes)));
+        if (buffer.remaining() < additionalBytes && growable) {
+            int capacity = Math.max(buffer.capacity() * 2, Math.addExact(buffer.position(), additionalBytes));
+            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
         }
     }
 }

@@ -31,6 +31,10 @@ public final class MessageFraming {
         receiveSalt = computeSalt(protocolVersion, serviceIndex, remoteNodeId, localNodeId);
     }
 
+    public int getHeaderBytes() {
+        return header.capacity();
+    }
+
     /** Returns the bytes that precede the next {@code message} sent. They are valid until the next call. */
     public ByteBuffer encodeHeader(ByteBuffer message) {
         header.clear().putInt(message.remaining());

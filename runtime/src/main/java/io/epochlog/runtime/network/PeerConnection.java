@@ -2,6 +2,7 @@ package io.epochlog.runtime.network;
 
 import io.epochlog.runtime.codec.Codec;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /**
  * A message stream between two nodes. The receiver gets a prefix of what was sent, in order. A connection can become
@@ -18,6 +19,16 @@ public interface PeerConnection {
      * No-op once closed.
      */
     void send(ByteBuffer message);
+
+    /**
+     * Like {@link #send}, without the copy: inside this call, {@code encoder} writes at most {@code maxBytes} at the
+     * position of the socket's output buffer.
+     */
+    default void sendInPlace(int maxBytes, Consumer<ByteBuffer> encoder) {
+        ByteBuffer message = ByteBuffer.allocate(maxBytes);
+        encoder.accept(message);
+        send(message.flip());
+    }
 
     /** Queues {@code message} in the negotiated version, also if that is not known yet. Returns its size in bytes. */
     default <T> int sendMessage(Codec<T> codec, T message) {

@@ -148,15 +148,24 @@ final class PeerChannel implements PeerConnection {
 
     @Override
     public void send(ByteBuffer message) {
-        int length = message.remaining();
-        Invariants.checkState(length <= PeerNetwork.MAX_MESSAGE_BYTES, "messageBytes=%d exceeds the limit", length);
+        sendInPlace(message.remaining(), target -> target.put(message.duplicate()));
+    }
+
+    @Override
+    public void sendInPlace(int maxBytes, Consumer<ByteBuffer> encoder) {
+        if (maxBytes > PeerNetwork.MAX_MESSAGE_BYTES) {
+            throw new IllegalStateException("messageBytes=" + maxBytes + " exceeds the limit");
+        }
         if (closed) {
             return;
         }
         Invariants.checkState(established, "an encoded message was sent before its version was negotiated");
-        ByteBuffer header = Objects.requireNonNull(framing).encodeHeader(message);
-        ByteBuf frame = Objects.requireNonNull(channel).alloc().directBuffer(header.remaining() + length);
-        writeBuffer(frame.writeBytes(header).writeBytes(message.duplicate()));
+        int headerBytes = Objects.requireNonNull(framing).getHeaderBytes();
+        ByteBuf frame = Objects.requireNonNull(channel).alloc().directBuffer(headerBytes + maxBytes);
+        ByteBuffer message = frame.nioBuffer(headerBytes, maxBytes);
+        encoder.accept(message);
+        frame.writeBytes(framing.encodeHeader(message.flip()));
+        writeBuffer(frame.writerIndex(headerBytes + message.limit()));
     }
 
     @Override
