@@ -25,7 +25,13 @@ import java.util.random.RandomGenerator;
  * order of priorities is: two live replicas, distinct racks, distinct hosts, the span, live brokers, balance.
  */
 final class ReplicaPlacer {
-    private final RandomGenerator random;
+    /**
+ * This many consecutive partitions share a preferred leader. The range assignor gives a consumer consecutive partitions,
+ * so it then fetches from fewer brokers, with fewer requests.
+ */
+static final int LEADER_BLOCK_SIZE = 4;
+
+private final RandomGenerator random;
     private final List<Node> ring;
     private final Map<Integer, Node> nodesById = new HashMap<>();
     private final List<Node> leaderOrder;
@@ -59,10 +65,28 @@ final class ReplicaPlacer {
         leaderOrder.sort(Comparator.comparingInt(node -> node.preferredCount));
     }
 
-    /** Returns the replicas of a new partition. Preferred leaders rotate, beginning with the least loaded broker. */
-    List<Integer> placePartition(int replicationFactor) {
-        checkCapacity(replicationFactor);
-        List<Node> selected = new ArrayList<>(List.of(leaderOrder.get(nextLeaderIndex++ % leaderOrder.size())));
+    /**
+ * Returns the replicas of {@code count} new partitions from {@code firstIndex} on. Preferred leaders rotate, beginning with
+ * the least loaded broker. Every broker gets the same number of aligned blocks, and the other partitions rotate singly, so
+ * the brokers' shares differ by at most one.
+ */
+List<List<Integer>> placePartitions(int firstIndex, int count, int replicationFactor) {
+checkCapacity(replicationFactor);
+int blocksStart = Math.min(count, Math.floorMod(-firstIndex, LEADER_BLOCK_SIZE));
+int blocksEnd = count - (count - blocksStart) % (LEADER_BLOCK_SIZE * leaderOrder.size());
+List<List<Integer>> assignments = new ArrayList<>();
+while (assignments.size() < count) {
+Node leader = leaderOrder.get(nextLeaderIndex++ % leaderOrder.size());
+boolean isBlock = assignments.size() >= blocksStart && assignments.size() < blocksEnd;
+for (int remaining = isBlock ? LEADER_BLOCK_SIZE : 1; remaining > 0; remaining--) {
+assignments.add(selectReplicas(leader, replicationFactor));
+}
+}
+return assignments;
+}
+
+private List<Integer> selectReplicas(Node leader, int replicationFactor) {
+List<Node> selected = new ArrayList<>(List.of(leader));
         while (selected.size() < replicationFactor) {
             int failedCount = 0;
             for (Node node : selected) {

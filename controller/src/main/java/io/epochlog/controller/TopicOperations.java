@@ -66,7 +66,7 @@ final class TopicOperations {
                         ? TopicValidation.MIN_REPLICATION_FACTOR
                         : manual.getFirst().size();
         TopicValidation.checkReplicationFactor(replicationFactor, config);
-        List<List<Integer>> assignments = assignPartitions(batch, partitionCount, replicationFactor, manual);
+        List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
         if (!request.validateOnly()) {
             batch.changeImage(new MetadataRecord.PutTopic(request.topicId(), request.name(), config));
             createPartitions(batch, request.topicId(), 0, assignments);
@@ -92,7 +92,7 @@ final class TopicOperations {
                             + " and at most " + MAX_PARTITIONS_PER_TOPIC);
         }
         List<List<Integer>> assignments = assignPartitions(
-                batch, request.newCount() - currentCount, getReplicationFactor(topic), request.assignments());
+                batch, currentCount, request.newCount() - currentCount, getReplicationFactor(topic), request.assignments());
         if (!request.validateOnly()) {
             createPartitions(batch, topic.id(), currentCount, assignments);
         }
@@ -147,7 +147,7 @@ final class TopicOperations {
     }
 
     private List<List<Integer>> assignPartitions(
-            WriteBatch batch, int count, int replicationFactor, List<List<Integer>> manual) {
+            WriteBatch batch, int firstIndex, int count, int replicationFactor, List<List<Integer>> manual) {
         if (count < 1 || count > MAX_PARTITIONS_PER_REQUEST) {
             throw new RequestException(
                     ControllerError.INVALID_PARTITIONS,
@@ -156,12 +156,7 @@ final class TopicOperations {
         }
         batch.countInputs(count);
         if (manual.isEmpty()) {
-            ReplicaPlacer placer = placerFactory.apply(batch.getState());
-            List<List<Integer>> assignments = new ArrayList<>();
-            while (assignments.size() < count) {
-                assignments.add(placer.placePartition(replicationFactor));
-            }
-            return assignments;
+return placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor);
         }
         if (manual.size() != count) {
             throw new RequestException(

@@ -1,5 +1,8 @@
 package io.epochlog.controller;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.state.BrokerEvidence;
@@ -73,8 +76,26 @@ class ReplicaPlacerTest {
         assertThat(peerCounts.getMin()).isGreaterThanOrEqualTo(Math.min(6, brokerCount - 1));
     }
 
-    @Test
-    void keepsRacksDistinctWhenOneIsSmallAndFailed() {
+    @ParameterizedTest
+@CsvSource({
+// brokers, first partition index, added partitions, expected blocks
+"3, 0, 11, 0", "3, 0, 12, 3", "3, 0, 111, 27", "3, 6, 12, 0", "3, 6, 14, 3", "90, 0, 3333, 810"})
+void givesConsecutivePartitionsOneLeaderWhereTheTopicStaysEven(int brokerCount, int firstIndex, int count, int expectedBlockCount) {
+WriteBatch batch = new WriteBatch(new ControllerState());
+for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
+addBroker(batch, brokerId, "", "host" + brokerId, true);
+}
+ReplicaPlacer placer = new ReplicaPlacer(batch.getState(), 16, new SplittableRandom(1));
+List<List<Integer>> topic = new ArrayList<>(placer.placePartitions(0, firstIndex, 3));
+
+topic.addAll(placer.placePartitions(firstIndex, count, 3));
+
+assertThat(countLeaderBlocks(topic)).isEqualTo(expectedBlockCount);
+assertThat(topic.stream().collect(Collectors.groupingBy(List::getFirst, Collectors.counting())).values())
+.hasSize(brokerCount).allMatch(leaderCount -> Math.abs(leaderCount - (double) topic.size() / brokerCount) < 1);
+}
+
+@Test void keepsRacksDistinctWhenOneIsSmallAndFailed() {
         WriteBatch batch = new WriteBatch(new ControllerState());
         for (int brokerId = 0; brokerId < 42; brokerId++) {
             addBroker(
@@ -94,7 +115,12 @@ class ReplicaPlacerTest {
         assertThat(createTopics(batch, 1, 30)).allMatch(replicas -> Collections.min(replicas) == 2);
     }
 
-    static void addBroker(WriteBatch batch, int brokerId, String rack, String host, boolean live) {
+    /** Counts the aligned groups of four partitions that have one preferred leader. */
+static long countLeaderBlocks(List<List<Integer>> topic) {
+return IntStream.range(0, topic.size() / 4).filter(block -> topic.subList(4 * block, 4 * block + 4).stream().map(List::getFirst).distinct().count() == 1).count();
+}
+
+static void addBroker(WriteBatch batch, int brokerId, String rack, String host, boolean live) {
         Endpoint endpoint = new Endpoint(host, brokerId);
         UUID id = new UUID(0, brokerId);
         batch.addRecord(new ControllerRecord.PutEvidence(
