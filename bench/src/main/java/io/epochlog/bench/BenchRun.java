@@ -36,6 +36,7 @@ public final class BenchRun {
     private final Consumer<String> progress;
     private final RunContext context;
     private final ResourceSampler resources;
+    private final ShardExchange exchange;
 
     /** {@code progress} receives lines for the user, from several threads. */
     public BenchRun(Workload workload, BenchOptions options, Consumer<String> progress) {
@@ -48,19 +49,16 @@ public final class BenchRun {
                 Long.toString((shard == null ? Instant.now() : shard.startTime()).toEpochMilli(), Character.MAX_RADIX);
         context = RunContext.create(this.workload, options.bootstrapServers(), runId, shard != null);
         resources = new ResourceSampler(options.cluster());
+        exchange = shard == null || shard.exchange() == null ? value -> value : shard.exchange();
     }
 
     /** Runs an unsharded workload. */
     public BenchReport run() {
-        return buildReport(runShard());
+        return runUnsharded(true);
     }
 
-    /** Runs an unsharded workload and leaves its topics, for a cluster that is removed afterwards. */
-    BenchReport runKeepingTopics() {
-        return buildReport(runShard(false));
-    }
-
-    private BenchReport buildReport(ShardResult result) {
+    BenchReport runUnsharded(boolean shouldDeleteTopics) {
+        ShardResult result = runShard(shouldDeleteTopics);
         return ReportBuilder.build(workload, List.of(result.measurements()), result.verification());
     }
 
@@ -69,7 +67,7 @@ public final class BenchRun {
         return runShard(options.shard() == null);
     }
 
-    private ShardResult runShard(boolean shouldDeleteTopics) {
+    ShardResult runShard(boolean shouldDeleteTopics) {
         checkOptions();
         Shard shard = options.shard();
         try (TopicAdmin admin = new TopicAdmin(workload, options.bootstrapServers(), context.names())) {
@@ -146,8 +144,10 @@ public final class BenchRun {
                     + (shard == null ? "" : " (all shards)"));
             IntStream.range(0, topology.groupCount()).forEach(clients::startGroup);
             clients.startProducers();
-            context.clock().setStartTime(shard == null ? awaitAssignment(clients) : checkStartTime(shard));
-            if (shard != null) {
+            if (shard == null || shard.exchange() != null) {
+                context.clock().setStartTime(awaitAssignment(clients));
+            } else {
+                context.clock().setStartTime(checkStartTime(shard));
                 reportAssignment(clients, shard);
             }
             if (faults != null) {
@@ -159,6 +159,8 @@ public final class BenchRun {
             }
             drainClients(clients, admin);
         }
+        // A barrier: the first shard deletes the topics only after all clients have stopped.
+        exchange.computeSum(0);
         return new ShardResult(
                 context.names().runId(),
                 shard == null ? 0 : shard.index(),
@@ -208,17 +210,20 @@ public final class BenchRun {
         for (int second = 1; ; second++) {
             Thread.sleep(Duration.ofSeconds(1));
             List<Integer> counts = clients.getAssignedCounts();
-            long partitionCount = counts.stream().mapToLong(Integer::longValue).sum();
-            long memberCount = counts.stream().filter(count -> count > 0).count();
+            long partitionCount = exchange.computeSum(
+                    counts.stream().mapToLong(Integer::longValue).sum());
+            long memberCount = exchange.computeSum(
+                    counts.stream().filter(count -> count > 0).count());
             String status = partitionCount + " of " + expectedPartitionCount + " partitions assigned to " + memberCount
                     + " of " + expectedMemberCount + " consumers";
             if (!context.errors().getErrors().isEmpty()) {
                 throw new BenchException(String.join("; ", context.errors().getErrors()));
             } else if (partitionCount == expectedPartitionCount
                     && memberCount == expectedMemberCount
-                    && counts.equals(previousCounts)) {
+                    && exchange.isTrueInAll(counts.equals(previousCounts))) {
                 progress.accept("groups are stable after " + second + " s");
-                return Instant.now().plus(POLL_INTERVAL);
+                return Instant.ofEpochMilli(exchange.computeSum(System.currentTimeMillis()) / exchange.computeSum(1))
+                        .plus(POLL_INTERVAL);
             } else if (second >= ASSIGNMENT_TIMEOUT.toSeconds()) {
                 throw new BenchException("the groups are not stable after " + second + " s: " + status);
             } else if (second % PROGRESS_INTERVAL_SECONDS == 0) {
@@ -242,6 +247,10 @@ public final class BenchRun {
             context.clock().sleepUntil(second * 1_000_000L);
             if (second >= schedule.warmupSeconds()) {
                 resources.sample();
+            }
+            // The first scrape loads classes in the broker, so it must not fall into the measured period.
+            if (second == 0 || second == schedule.warmupSeconds() || second == schedule.getLoadSeconds()) {
+                resources.sampleAllocation();
             }
             if (second > 0 && second % PROGRESS_INTERVAL_SECONDS == 0) {
                 Verification counts = context.verifier().getProgress();
@@ -270,7 +279,7 @@ public final class BenchRun {
         }
     }
 
-    /** A shard cannot see the others' deliveries, so it reads until nothing arrives for the drain timeout. */
+    /** A shard without an exchange cannot see the others' deliveries, so it reads until nothing arrives for the drain timeout. */
     private void drainClients(ClientFleet clients, TopicAdmin admin) throws InterruptedException {
         progress.accept("draining");
         Verifier verifier = context.verifier();
@@ -278,7 +287,8 @@ public final class BenchRun {
         awaitWhileProgressing(() -> {
             boolean hasSentEverything = clients.hasSentEverything();
             Verification counts = verifier.getProgress();
-            return hasSentEverything && counts.acknowledgedCount() + counts.failedCount() == counts.sentCount();
+            return exchange.isTrueInAll(
+                    hasSentEverything && counts.acknowledgedCount() + counts.failedCount() == counts.sentCount());
         });
         if (!clients.hasSentEverything()) {
             context.errors()
@@ -290,7 +300,11 @@ public final class BenchRun {
         } catch (BenchException e) {
             context.errors().report(String.valueOf(e.getMessage()));
         }
-        awaitWhileProgressing(verifier::isDrained);
+        long assignmentCount =
+                (long) workload.getTotalGroupCount() * workload.topology().partitionCount();
+        awaitWhileProgressing(() -> exchange.isTrueInAll(verifier.isDrained())
+                || (options.shard() != null
+                        && exchange.computeSum(clients.countDrainedPartitions()) == assignmentCount));
     }
 
     /** Returns when {@code condition} holds, or when nothing was acknowledged or delivered for the drain timeout. */
@@ -299,7 +313,8 @@ public final class BenchRun {
         long lastEventCount = -1;
         long lastProgressUs = context.clock().getTimeUs();
         long lastReportUs = lastProgressUs;
-        while (!condition.getAsBoolean() && context.clock().getTimeUs() - lastProgressUs < timeoutUs) {
+        while (!condition.getAsBoolean()
+                && !exchange.isTrueInAll(context.clock().getTimeUs() - lastProgressUs >= timeoutUs)) {
             Thread.sleep(POLL_INTERVAL);
             Verification counts = context.verifier().getProgress();
             long timeUs = context.clock().getTimeUs();

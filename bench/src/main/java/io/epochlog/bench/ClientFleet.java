@@ -27,10 +27,14 @@ final class ClientFleet implements AutoCloseable {
         this.context = context;
         this.options = options;
         stockPool = new StockClientPool(context);
+        Shard shard = options.shard();
+        int localProcessCount = shard == null || shard.exchange() == null ? 1 : shard.count();
         lightPool = options.stockClientLimit() == BenchOptions.ALL_STOCK
                 ? stockPool
                 : new LightClientPool(
-                        context, options.shard() == null ? 1 : options.shard().count());
+                        context,
+                        shard == null ? 1 : shard.count(),
+                        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), localProcessCount));
     }
 
     void startProducers() {
@@ -54,6 +58,13 @@ final class ClientFleet implements AutoCloseable {
     /** Returns each consumer's number of partitions. */
     List<Integer> getAssignedCounts() {
         return consumers.stream().map(ConsumerTask::getAssignedCount).toList();
+    }
+
+    /** Returns how many assigned partitions the consumers have read to the last known offset. */
+    long countDrainedPartitions() {
+        return consumers.stream()
+                .mapToLong(ConsumerTask::countDrainedPartitions)
+                .sum();
     }
 
     List<String> describeDelays() {

@@ -45,19 +45,25 @@ public record LocalBench(
     /** Runs {@code workload} on a new cluster with the CPU lists and settings of {@code spec}. */
     public BenchReport runWorkload(Workload workload, SystemKind system, ClusterSpec spec) {
         checkSupported(workload);
-        warmUpClients(workload);
         NodeProgram program = system == SystemKind.EPOCHLOG
                 ? new EpochlogProgram()
                 : new KafkaProgram(
                         kafkaLibraries != null ? kafkaLibraries : KafkaProgram.downloadLibraries(progress),
                         system == SystemKind.KAFKA_FSYNC);
+        return runWorkload(workload, system.getLabel(), program, spec);
+    }
+
+    /** Runs {@code workload} on a new cluster of {@code program}, which the progress lines call {@code label}. */
+    public BenchReport runWorkload(Workload workload, String label, NodeProgram program, ClusterSpec spec) {
+        checkSupported(workload);
+        warmUpClients(workload);
         int brokerCount = workload.topology().brokerCount();
-        progress.accept("starting " + system.getLabel() + " with " + brokerCount + " brokers");
+        progress.accept("starting " + label + " with " + brokerCount + " brokers");
         try (CpuAffinity _ = new CpuAffinity(spec.brokerCpus());
                 TemporaryCluster cluster =
                         TemporaryCluster.start(workDirectory, spec.withBrokerCount(brokerCount), program)) {
             BenchOptions options = BenchOptions.forCluster(cluster.getCluster()).withStockClientLimit(stockClientLimit);
-            return new BenchRun(workload, options, progress).runKeepingTopics();
+            return LocalShards.runWorkload(workload, options, progress, false);
         }
     }
 }

@@ -24,7 +24,8 @@ public final class TestMeasurements {
             statistics.recordAcknowledgement(record, 1000 * completionMs.applyAsLong(timeMs));
             statistics.recordDelivery(0, record, 1000 * completionMs.applyAsLong(timeMs));
         }
-        ProcessUsage usage = new ProcessUsage(0.15, 1 << 30);
-        return statistics.export("test", new Measurements.Resources(List.of(usage), List.of(), usage), List.of());
+        ProcessUsage usage = new ProcessUsage(0.15, 0.075, 1 << 30);
+        return statistics.export(
+                "test", new Measurements.Resources(List.of(usage), List.of(), usage, 300_000.0), List.of());
     }
 }

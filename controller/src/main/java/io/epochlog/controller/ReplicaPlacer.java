@@ -26,12 +26,12 @@ import java.util.random.RandomGenerator;
  */
 final class ReplicaPlacer {
     /**
- * This many consecutive partitions share a preferred leader. The range assignor gives a consumer consecutive partitions,
- * so it then fetches from fewer brokers, with fewer requests.
- */
-static final int LEADER_BLOCK_SIZE = 4;
+     * This many consecutive partitions share a preferred leader. The range assignor gives a consumer consecutive partitions,
+     * so it then fetches from fewer brokers, with fewer requests.
+     */
+    static final int LEADER_BLOCK_SIZE = 4;
 
-private final RandomGenerator random;
+    private final RandomGenerator random;
     private final List<Node> ring;
     private final Map<Integer, Node> nodesById = new HashMap<>();
     private final List<Node> leaderOrder;
@@ -66,27 +66,27 @@ private final RandomGenerator random;
     }
 
     /**
- * Returns the replicas of {@code count} new partitions from {@code firstIndex} on. Preferred leaders rotate, beginning with
- * the least loaded broker. Every broker gets the same number of aligned blocks, and the other partitions rotate singly, so
- * the brokers' shares differ by at most one.
- */
-List<List<Integer>> placePartitions(int firstIndex, int count, int replicationFactor) {
-checkCapacity(replicationFactor);
-int blocksStart = Math.min(count, Math.floorMod(-firstIndex, LEADER_BLOCK_SIZE));
-int blocksEnd = count - (count - blocksStart) % (LEADER_BLOCK_SIZE * leaderOrder.size());
-List<List<Integer>> assignments = new ArrayList<>();
-while (assignments.size() < count) {
-Node leader = leaderOrder.get(nextLeaderIndex++ % leaderOrder.size());
-boolean isBlock = assignments.size() >= blocksStart && assignments.size() < blocksEnd;
-for (int remaining = isBlock ? LEADER_BLOCK_SIZE : 1; remaining > 0; remaining--) {
-assignments.add(selectReplicas(leader, replicationFactor));
-}
-}
-return assignments;
-}
+     * Returns the replicas of {@code count} new partitions from {@code firstIndex} on. Preferred leaders rotate, beginning with
+     * the least loaded broker. Every broker gets the same number of aligned blocks, and the other partitions rotate singly, so
+     * the brokers' shares differ by at most one.
+     */
+    List<List<Integer>> placePartitions(int firstIndex, int count, int replicationFactor) {
+        checkCapacity(replicationFactor);
+        int blocksStart = Math.min(count, Math.floorMod(-firstIndex, LEADER_BLOCK_SIZE));
+        int blocksEnd = count - (count - blocksStart) % (LEADER_BLOCK_SIZE * leaderOrder.size());
+        List<List<Integer>> assignments = new ArrayList<>();
+        while (assignments.size() < count) {
+            Node leader = leaderOrder.get(nextLeaderIndex++ % leaderOrder.size());
+            boolean isBlock = assignments.size() >= blocksStart && assignments.size() < blocksEnd;
+            for (int remaining = isBlock ? LEADER_BLOCK_SIZE : 1; remaining > 0; remaining--) {
+                assignments.add(selectReplicas(leader, replicationFactor));
+            }
+        }
+        return assignments;
+    }
 
-private List<Integer> selectReplicas(Node leader, int replicationFactor) {
-List<Node> selected = new ArrayList<>(List.of(leader));
+    private List<Integer> selectReplicas(Node leader, int replicationFactor) {
+        List<Node> selected = new ArrayList<>(List.of(leader));
         while (selected.size() < replicationFactor) {
             int failedCount = 0;
             for (Node node : selected) {

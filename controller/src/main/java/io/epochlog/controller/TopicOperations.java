@@ -92,7 +92,11 @@ final class TopicOperations {
                             + " and at most " + MAX_PARTITIONS_PER_TOPIC);
         }
         List<List<Integer>> assignments = assignPartitions(
-                batch, currentCount, request.newCount() - currentCount, getReplicationFactor(topic), request.assignments());
+                batch,
+                currentCount,
+                request.newCount() - currentCount,
+                getReplicationFactor(topic),
+                request.assignments());
         if (!request.validateOnly()) {
             createPartitions(batch, topic.id(), currentCount, assignments);
         }
@@ -156,7 +160,7 @@ final class TopicOperations {
         }
         batch.countInputs(count);
         if (manual.isEmpty()) {
-return placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor);
+            return placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor);
         }
         if (manual.size() != count) {
             throw new RequestException(

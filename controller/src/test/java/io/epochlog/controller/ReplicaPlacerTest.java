@@ -1,8 +1,5 @@
 package io.epochlog.controller;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.state.BrokerEvidence;
@@ -17,6 +14,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.InMemoryMetrics;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
@@ -28,6 +26,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,25 +77,36 @@ class ReplicaPlacerTest {
     }
 
     @ParameterizedTest
-@CsvSource({
-// brokers, first partition index, added partitions, expected blocks
-"3, 0, 11, 0", "3, 0, 12, 3", "3, 0, 111, 27", "3, 6, 12, 0", "3, 6, 14, 3", "90, 0, 3333, 810"})
-void givesConsecutivePartitionsOneLeaderWhereTheTopicStaysEven(int brokerCount, int firstIndex, int count, int expectedBlockCount) {
-WriteBatch batch = new WriteBatch(new ControllerState());
-for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
-addBroker(batch, brokerId, "", "host" + brokerId, true);
-}
-ReplicaPlacer placer = new ReplicaPlacer(batch.getState(), 16, new SplittableRandom(1));
-List<List<Integer>> topic = new ArrayList<>(placer.placePartitions(0, firstIndex, 3));
+    @CsvSource({
+        // brokers, first partition index, added partitions, expected blocks
+        "3, 0, 11, 0",
+        "3, 0, 12, 3",
+        "3, 0, 111, 27",
+        "3, 6, 12, 0",
+        "3, 6, 14, 3",
+        "90, 0, 3333, 810"
+    })
+    void givesConsecutivePartitionsOneLeaderWhereTheTopicStaysEven(
+            int brokerCount, int firstIndex, int count, int expectedBlockCount) {
+        WriteBatch batch = new WriteBatch(new ControllerState());
+        for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
+            addBroker(batch, brokerId, "", "host" + brokerId, true);
+        }
+        ReplicaPlacer placer = new ReplicaPlacer(batch.getState(), 16, new SplittableRandom(1));
+        List<List<Integer>> topic = new ArrayList<>(placer.placePartitions(0, firstIndex, 3));
 
-topic.addAll(placer.placePartitions(firstIndex, count, 3));
+        topic.addAll(placer.placePartitions(firstIndex, count, 3));
 
-assertThat(countLeaderBlocks(topic)).isEqualTo(expectedBlockCount);
-assertThat(topic.stream().collect(Collectors.groupingBy(List::getFirst, Collectors.counting())).values())
-.hasSize(brokerCount).allMatch(leaderCount -> Math.abs(leaderCount - (double) topic.size() / brokerCount) < 1);
-}
+        assertThat(countLeaderBlocks(topic)).isEqualTo(expectedBlockCount);
+        assertThat(topic.stream()
+                        .collect(Collectors.groupingBy(List::getFirst, Collectors.counting()))
+                        .values())
+                .hasSize(brokerCount)
+                .allMatch(leaderCount -> Math.abs(leaderCount - (double) topic.size() / brokerCount) < 1);
+    }
 
-@Test void keepsRacksDistinctWhenOneIsSmallAndFailed() {
+    @Test
+    void keepsRacksDistinctWhenOneIsSmallAndFailed() {
         WriteBatch batch = new WriteBatch(new ControllerState());
         for (int brokerId = 0; brokerId < 42; brokerId++) {
             addBroker(
@@ -116,11 +127,17 @@ assertThat(topic.stream().collect(Collectors.groupingBy(List::getFirst, Collecto
     }
 
     /** Counts the aligned groups of four partitions that have one preferred leader. */
-static long countLeaderBlocks(List<List<Integer>> topic) {
-return IntStream.range(0, topic.size() / 4).filter(block -> topic.subList(4 * block, 4 * block + 4).stream().map(List::getFirst).distinct().count() == 1).count();
-}
+    static long countLeaderBlocks(List<List<Integer>> topic) {
+        return IntStream.range(0, topic.size() / 4)
+                .filter(block -> topic.subList(4 * block, 4 * block + 4).stream()
+                                .map(List::getFirst)
+                                .distinct()
+                                .count()
+                        == 1)
+                .count();
+    }
 
-static void addBroker(WriteBatch batch, int brokerId, String rack, String host, boolean live) {
+    static void addBroker(WriteBatch batch, int brokerId, String rack, String host, boolean live) {
         Endpoint endpoint = new Endpoint(host, brokerId);
         UUID id = new UUID(0, brokerId);
         batch.addRecord(new ControllerRecord.PutEvidence(

@@ -1,22 +1,44 @@
 package io.epochlog.launcher;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Runs epochlog nodes from this JVM's class path. */
+/** Runs epochlog nodes from this JVM's class path, or from another release. */
 public final class EpochlogProgram implements NodeProgram {
     private static final String MAIN_CLASS = "io.epochlog.server.ServerMain";
+
+    private final @Nullable Path releaseDirectory;
+
+    public EpochlogProgram() {
+        this(null);
+    }
+
+    private EpochlogProgram(@Nullable Path releaseDirectory) {
+        this.releaseDirectory = releaseDirectory;
+    }
+
+    /** {@code directory} is an unpacked distribution. */
+    public static EpochlogProgram forRelease(Path directory) {
+        if (!Files.isDirectory(directory.resolve("lib")) || !Files.isDirectory(directory.resolve("config"))) {
+            throw new LauncherException(
+                    directory + " is not an unpacked epochlog distribution: expected lib and config in it");
+        }
+        return new EpochlogProgram(directory.toAbsolutePath());
+    }
 
     @Override
     public List<String> prepareNode(ClusterDirectory directory, ClusterSpec spec, NodeSpec node) {
         List<String> arguments = new ArrayList<>();
         arguments.add("@"
-                + Installation.getHomeDirectory()
+                + (releaseDirectory == null ? Installation.getHomeDirectory() : releaseDirectory)
                         .resolve("config/" + node.role().getName() + ".jvm-options"));
         arguments.addAll(spec.jvmOptions());
         arguments.addAll(List.of(
                 "-cp",
-                Installation.getClassPath(),
+                releaseDirectory == null ? Installation.getClassPath() : releaseDirectory + "/lib/*",
                 MAIN_CLASS,
                 directory.getConfigFile(node.id()).toString()));
         return arguments;

@@ -10,6 +10,8 @@ import io.epochlog.systemtests.fixture.TestProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bench command against real processes, with stock and light clients. */
 class BenchCommandTest {
@@ -28,14 +32,16 @@ class BenchCommandTest {
 
     private static final int SHARD_START_DELAY_SECONDS = 25;
 
-    @Test
-    void mixedClientsVerifyEveryRecordThroughABrokerRestartAndDeleteTheTopics() {
+    @ParameterizedTest
+    @ValueSource(strings = {"classic", "consumer"})
+    void mixedClientsVerifyEveryRecordThroughABrokerRestartAndDeleteTheTopics(String groupProtocol) {
         JsonNode report = createBench(
                         "--clients", "light", "--stock-clients", "1", "--json", "--set", "compression=lz4")
                 .addArguments(
                         "--data-directory",
                         CLUSTER.getCluster().getDirectory().root().toString())
                 .addArguments("--set", "faults=2:restart:0", "--set", "replay_at_s=4")
+                .addArguments("--set", "group_protocol=" + groupProtocol)
                 .run()
                 .assertSuccess()
                 .parseJson();
@@ -85,6 +91,32 @@ class BenchCommandTest {
         long acknowledgedCount = report.at("/verification/acknowledged_count").asLong();
         assertThat(acknowledgedCount).isGreaterThan(6000);
         assertThat(report.at("/verification/delivered_count").asLong()).isEqualTo(2 * acknowledgedCount);
+        assertThat(CLUSTER.runCommandInJvm("topic", "list").assertSuccess().output())
+                .doesNotContain("bench-");
+    }
+
+    @Test
+    @Tag("long")
+    void runsAsManyProcessesAsTheOpenFileLimitNeeds() {
+        List<String> command = new ArrayList<>(List.of("prlimit", "--nofile=1500"));
+        command.addAll(Installation.createCommand(
+                "bench",
+                "--json",
+                "--clients=light",
+                "--set=producer_count=400",
+                "--set=max_stall_ms=none",
+                "--workload=" + Installation.getHomeDirectory().resolve("bench/workloads/smoke.properties"),
+                "--data-directory=" + CLUSTER.getCluster().getDirectory().root()));
+
+        JsonNode report = new TestProcess(command.toArray(String[]::new))
+                .run()
+                .assertSuccess()
+                .parseJson();
+
+        long acknowledgedCount = report.at("/verification/acknowledged_count").asLong();
+        assertThat(acknowledgedCount).isGreaterThan(6000);
+        assertThat(report.at("/verification/delivered_count").asLong()).isEqualTo(2 * acknowledgedCount);
+        assertThat(report.at("/brokers/allocated_bytes_per_message").asDouble()).isPositive();
         assertThat(CLUSTER.runCommandInJvm("topic", "list").assertSuccess().output())
                 .doesNotContain("bench-");
     }

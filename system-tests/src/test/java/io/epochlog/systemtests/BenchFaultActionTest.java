@@ -59,6 +59,7 @@ class BenchFaultActionTest {
         JsonNode report = fixture.createCommand("bench", "--json", "--workload=" + workload)
                 .addArguments("--data-directory="
                         + fixture.getCluster().getDirectory().root())
+                .addArguments("--set", "group_protocol=consumer")
                 .addArguments("--set", "max_stall_ms=none", "--set", "faults=1:" + action + ":" + brokerIndex)
                 .run()
                 .assertSuccess()

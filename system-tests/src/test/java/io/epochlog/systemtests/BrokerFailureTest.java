@@ -26,14 +26,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("timed")
 class BrokerFailureTest {
     private static final Map<String, String> SCALED_DOWN = Map.of(
-            "topics", "3",
-            "partitions_per_broker", "40",
-            "consumers_per_broker", "1",
-            "producers_per_broker", "2",
-            "rate_per_broker", "300",
-            "warmup_s", "8",
-            "duration_s", "20",
-            "max_p99_ms", "none");
+            "group_protocol",
+            "consumer",
+            "topics",
+            "3",
+            "partitions_per_broker",
+            "40",
+            "consumers_per_broker",
+            "1",
+            "producers_per_broker",
+            "2",
+            "rate_per_broker",
+            "300",
+            "warmup_s",
+            "8",
+            "duration_s",
+            "20",
+            "max_p99_ms",
+            "none");
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -3,7 +3,6 @@ package io.epochlog.bench.client;
 import io.epochlog.bench.workload.Workload;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
@@ -36,10 +35,6 @@ public final class ClientProperties {
         properties.put("value.deserializer", ByteBufferDeserializer.class);
         properties.put("auto.offset.reset", "earliest");
         properties.put("allow.auto.create.topics", "false");
-        if ("classic".equalsIgnoreCase(configured.get("group.protocol"))) {
-            // The default range assignor leaves members idle when a topic has fewer partitions than members.
-            properties.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
-        }
         properties.putAll(configured);
         properties.put("group.id", context.names().getGroupName(groupIndex));
         // The driver commits, so that it knows which commits were confirmed.

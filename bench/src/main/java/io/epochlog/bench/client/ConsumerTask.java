@@ -4,10 +4,10 @@ import io.epochlog.bench.verify.Verifier;
 import io.epochlog.bench.workload.RecordIdentity;
 import io.epochlog.bench.workload.Workload;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +16,7 @@ public final class ConsumerTask {
     private final RunContext context;
     private final int groupIndex;
     private final int consumerIndex;
-    private final Map<Integer, Verifier.AssignmentCheck> checksByPartitionIndex = new HashMap<>();
-    private volatile int assignedCount;
+    private final Map<Integer, Verifier.AssignmentCheck> checksByPartitionIndex = new ConcurrentHashMap<>();
 
     public ConsumerTask(RunContext context, int groupIndex, int consumerIndex) {
         this.context = context;
@@ -35,7 +34,14 @@ public final class ConsumerTask {
 
     /** Thread-safe. */
     public int getAssignedCount() {
-        return assignedCount;
+        return checksByPartitionIndex.size();
+    }
+
+    /** Thread-safe. */
+    public long countDrainedPartitions() {
+        return checksByPartitionIndex.values().stream()
+                .filter(Verifier.AssignmentCheck::isDrained)
+                .count();
     }
 
     public List<String> getSubscribedTopics() {
@@ -50,12 +56,10 @@ public final class ConsumerTask {
     public void handleAssignment(int partitionIndex) {
         checksByPartitionIndex.put(
                 partitionIndex, context.verifier().createAssignmentCheck(groupIndex, partitionIndex));
-        assignedCount = checksByPartitionIndex.size();
     }
 
     public void handleRevocation(int partitionIndex) {
         checksByPartitionIndex.remove(partitionIndex);
-        assignedCount = checksByPartitionIndex.size();
     }
 
     public void handleRecord(int partitionIndex, long offset, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {

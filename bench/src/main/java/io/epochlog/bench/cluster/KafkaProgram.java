@@ -24,7 +24,14 @@ public final class KafkaProgram implements NodeProgram {
 
     private static final String CLUSTER_ID = "ZXBvY2hsb2ctYmVuY2gtMQ";
     private static final List<String> BROKER_JVM_OPTIONS = List.of(
-            "-Xms6g", "-Xmx6g", "-XX:+AlwaysPreTouch", "-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational");
+            "-Xms12g",
+            "-Xmx12g",
+            "-Xmn10g",
+            "-XX:+UseParallelGC",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseTransparentHugePages");
     private static final List<String> CONTROLLER_JVM_OPTIONS = List.of("-Xmx1g");
     private static final String LOG_LEVEL_OPTION = "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn";
 
@@ -115,9 +122,12 @@ public final class KafkaProgram implements NodeProgram {
                 node.role() == NodeRole.BROKER
                         ? "CLIENT://" + node.getKafkaAddress() + ",PEER://" + peerAddress
                         : "CONTROLLER://" + peerAddress);
-        config.setProperty("num.network.threads", "2");
+        config.setProperty("num.network.threads", "3");
         config.setProperty("num.io.threads", "4");
-        config.setProperty("num.replica.fetchers", "2");
+        config.setProperty("num.replica.fetchers", "1");
+        config.setProperty("fetch.purgatory.purge.interval.requests", "10000");
+        config.setProperty("producer.purgatory.purge.interval.requests", "10000");
+        config.setProperty("log.index.interval.bytes", "1024");
         // The default of 10 MiB maps a large sparse file for every partition, which readahead pulls into memory.
         config.setProperty("log.index.size.max.bytes", "262144");
         if (isFsyncEnabled) {

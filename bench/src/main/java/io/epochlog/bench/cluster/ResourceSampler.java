@@ -16,6 +16,7 @@ public final class ResourceSampler {
     private final List<ProcessMonitor> controllers = new ArrayList<>();
     private final ProcessMonitor clients = new ProcessMonitor();
 
+    private final AllocationSampler allocation = new AllocationSampler();
     private long firstSampleNanos;
     private long lastSampleNanos;
     private int sampleCount;
@@ -36,13 +37,21 @@ public final class ResourceSampler {
         }
     }
 
+    /** The last two calls delimit the period whose allocation is reported. */
+    public void sampleAllocation() {
+        if (cluster != null) {
+            allocation.startSample(cluster);
+        }
+    }
+
     /** Scales CPU time to {@code durationSeconds}, because an overloaded process takes its samples late. */
     public Measurements.Resources getResources(int durationSeconds) {
         double scale = durationSeconds * 1e9 / Math.max(1, lastSampleNanos - firstSampleNanos);
         return new Measurements.Resources(
                 brokers.stream().map(monitor -> monitor.getUsage(scale)).toList(),
                 controllers.stream().map(monitor -> monitor.getUsage(scale)).toList(),
-                clients.getUsage(scale));
+                clients.getUsage(scale),
+                allocation.findAllocatedBytes());
     }
 
     private static void sampleAll(LocalCluster cluster, List<NodeSpec> nodes, List<ProcessMonitor> monitors) {

@@ -34,6 +34,14 @@ public record Measurements(
     /** The records that existed when the replay group started, and the time from its first to its last. */
     public record Replay(long backlogBytes, double seconds) {}
 
-    /** Usage during the measured period. The lists are empty unless the cluster runs on this machine. */
-    public record Resources(List<ProcessUsage> brokers, List<ProcessUsage> controllers, ProcessUsage clients) {}
+    /**
+     * Usage during the measured period. The lists are empty unless the cluster runs on this machine.
+     *
+     * @param brokerAllocatedBytes the heap allocation of all brokers; null if one restarted or does not export it
+     */
+    public record Resources(
+            List<ProcessUsage> brokers,
+            List<ProcessUsage> controllers,
+            ProcessUsage clients,
+            @Nullable Double brokerAllocatedBytes) {}
 }

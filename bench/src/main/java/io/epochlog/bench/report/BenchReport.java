@@ -65,7 +65,12 @@ public record BenchReport(
     /** How fast the replay group read the records that existed when it started. */
     public record ReplayResult(double backlogMegabytes, double seconds, double megabytesPerSecondPerBroker) {}
 
-    /** CPU of all brokers per acknowledged message, mean cores per broker, and the largest broker's peak RSS. */
+    /** CPU and heap allocation of all brokers per acknowledged message, mean cores per broker, and the largest broker's peak RSS. */
     public record BrokerUsage(
-            double cpuMicrosPerMessage, double coresPerBroker, double peakRssMebibytes, double controllerCores) {}
+            double cpuMicrosPerMessage,
+            double userCpuMicrosPerMessage,
+            @Nullable Double allocatedBytesPerMessage,
+            double coresPerBroker,
+            double peakRssMebibytes,
+            double controllerCores) {}
 }

@@ -181,6 +181,14 @@ public final class ReportBuilder {
                 .sum();
         return new BenchReport.BrokerUsage(
                 cpuSeconds * 1e6 / Math.max(1, messageCount),
+                resources.brokers().stream()
+                                .mapToDouble(ProcessUsage::userCpuSeconds)
+                                .sum()
+                        * 1e6
+                        / Math.max(1, messageCount),
+                resources.brokerAllocatedBytes() == null
+                        ? null
+                        : resources.brokerAllocatedBytes() / Math.max(1, messageCount),
                 cpuSeconds / schedule.durationSeconds() / resources.brokers().size(),
                 resources.brokers().stream()
                                 .mapToLong(ProcessUsage::peakRssBytes)

@@ -42,6 +42,9 @@ public final class TextReport {
     private void appendSummary(BenchReport report) {
         appendLine("Throughput       %,.0f msg/s, %,.1f MB/s", report.rate(), report.megabytesPerSecond());
         appendLatency("End to end", report.endToEnd());
+        if (report.worstWindowP99Ms() != null) {
+            appendLine("Worst window     p99 %,.1f ms", report.worstWindowP99Ms());
+        }
         appendLatency("Acknowledgement", report.acknowledgement());
         appendLatency("Send delay", report.sendDelay());
         appendLine("Longest stall    %,.0f ms", report.longestStallMs());
@@ -73,6 +76,13 @@ public final class TextReport {
             appendLine(
                     "Brokers          %,.1f us of CPU per message, %.2f cores each, peak RSS %,.0f MiB",
                     brokers.cpuMicrosPerMessage(), brokers.coresPerBroker(), brokers.peakRssMebibytes());
+            appendLine(
+                    "Per message      %,.1f us of user-space CPU%s",
+                    brokers.userCpuMicrosPerMessage(),
+                    brokers.allocatedBytesPerMessage() == null
+                            ? ""
+                            : String.format(
+                                    Locale.ROOT, ", %,.0f bytes allocated", brokers.allocatedBytesPerMessage()));
             appendLine("Controllers      %.2f cores in total", brokers.controllerCores());
         }
         appendLine("Clients          %s, %.2f cores", report.clients(), report.clientCpuCores());

@@ -138,6 +138,10 @@ final class PartitionLedger {
         return Arrays.stream(coverages).allMatch(coverage -> coverage.getEndOffset() >= requiredEndOffset);
     }
 
+    synchronized boolean isGroupDrained(int groupIndex) {
+        return coverages[groupIndex].getEndOffset() >= requiredEndOffset;
+    }
+
     synchronized void checkComplete() {
         checkAcknowledgedCount(partitionIndex, acknowledgedCount, requiredEndOffset, violations);
         for (int groupIndex = 0; groupIndex < coverages.length; groupIndex++) {

@@ -199,6 +199,11 @@ public final class Verifier {
             gapsAtAssignment = ledgers[partitionIndex].getGaps();
         }
 
+        /** Whether the group has reached the partition's last known offset. Thread-safe. */
+        public boolean isDrained() {
+            return ledgers[partitionIndex].isGroupDrained(groupIndex);
+        }
+
         /** Returns the record's identity if it is valid and the group receives it for the first time. */
         public @Nullable RecordIdentity checkDelivery(
                 long offset, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {

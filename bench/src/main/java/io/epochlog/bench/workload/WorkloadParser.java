@@ -203,10 +203,13 @@ public final class WorkloadParser {
         producer.putAll(parseClientProperties("producer.", ProducerConfig.configDef()));
         Map<String, String> consumer = new TreeMap<>();
         consumer.put(
-                "group.protocol", getField("group_protocol", "consumer").parseChoice(List.of("consumer", "classic")));
+                "group.protocol", getField("group_protocol", "classic").parseChoice(List.of("consumer", "classic")));
         consumer.putAll(parseClientProperties("consumer.", ConsumerConfig.configDef()));
 
-        Field subscriptionField = getField("subscription", "all");
+        // The range assignor divides each topic by itself, so members that subscribe to all topics could stay idle.
+        boolean prefersOneTopic = "classic".equalsIgnoreCase(consumer.get("group.protocol"))
+                && topology.consumerCount() >= topology.topicCount();
+        Field subscriptionField = getField("subscription", prefersOneTopic ? "one_topic" : "all");
         Workload.Subscription subscription = subscriptionField.parseEnum(Workload.Subscription.class);
         if (subscription == Workload.Subscription.ONE_TOPIC && topology.consumerCount() < topology.topicCount()) {
             throw subscriptionField.reject(

@@ -23,7 +23,7 @@ class ReportBuilderTest {
         assertThat(report.isPassed()).isTrue();
         assertThat(report.rate()).isEqualTo(100);
         assertThat(report.endToEnd().p99Ms()).isCloseTo(5, within(0.06));
-        assertThat(report.brokers()).isEqualTo(new BenchReport.BrokerUsage(50, 0.005, 1024, 0));
+        assertThat(report.brokers()).isEqualTo(new BenchReport.BrokerUsage(50, 25, 100.0, 0.005, 1024, 0));
         assertThat(TextReport.format(report))
                 .contains("20-30 s", "50.0 us of CPU per message")
                 .endsWith("PASSED\n");
@@ -69,7 +69,7 @@ class ReportBuilderTest {
         BenchReport saturatedReport = buildReport(timeMs -> 2 * timeMs);
         assertThat(saturatedReport.rate()).isEqualTo(50);
         assertThat(saturatedReport.megabytesPerSecond()).isEqualTo(steadyReport.megabytesPerSecond() / 2);
-        assertThat(saturatedReport.brokers()).isEqualTo(new BenchReport.BrokerUsage(100, 0.005, 1024, 0));
+        assertThat(saturatedReport.brokers()).isEqualTo(new BenchReport.BrokerUsage(100, 50, 200.0, 0.005, 1024, 0));
     }
 
     @Test

@@ -18,6 +18,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadParserTest {
     @Test
+    void defaultsToClassicGroupsWithOneTopicPerMember() {
+        Workload.ClientSettings clients =
+                TestWorkloads.createWorkload("topics=1").clients();
+
+        assertThat(clients.consumerProperties()).isEqualTo(Map.of("group.protocol", "classic"));
+        assertThat(clients.subscription()).isEqualTo(Workload.Subscription.ONE_TOPIC);
+    }
+
+    @Test
     void parsesTheMainWorkload() {
         Workload workload = WorkloadParser.parseFile(Path.of("workloads/dovecote.properties"), Map.of());
         assertThat(workload.topology()).isEqualTo(new Workload.Topology(3, 12, 1332, 150, 3, 333));
@@ -113,7 +122,8 @@ class WorkloadParserTest {
     void lightClientsRejectPropertiesThatTheyWouldIgnore() {
         assertThatThrownBy(() -> LightClientPool.checkSupported(TestWorkloads.createWorkload("producer.acks=1")))
                 .hasMessageContaining("producer.acks");
-        assertThatThrownBy(() -> LightClientPool.checkSupported(TestWorkloads.createWorkload("group_protocol=classic")))
-                .hasMessageContaining("group_protocol=consumer");
+        assertThatThrownBy(() -> LightClientPool.checkSupported(TestWorkloads.createWorkload(
+                        "consumer.partition.assignment.strategy=org.apache.kafka.clients.consumer.StickyAssignor")))
+                .hasMessageContaining("consumer.partition.assignment.strategy");
     }
 }

@@ -2,6 +2,7 @@ package io.epochlog.cli.bench;
 
 import io.epochlog.bench.BenchOptions;
 import io.epochlog.bench.BenchRun;
+import io.epochlog.bench.LocalShards;
 import io.epochlog.bench.Shard;
 import io.epochlog.bench.ShardFiles;
 import io.epochlog.bench.ShardResult;
@@ -13,6 +14,7 @@ import io.epochlog.bench.workload.Workload;
 import io.epochlog.cli.OutputOptions;
 import io.epochlog.launcher.ClusterSecurity;
 import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.launcher.EpochlogProgram;
 import io.epochlog.launcher.JvmShutdown;
 import io.epochlog.launcher.LocalCluster;
 import java.nio.file.Files;
@@ -46,8 +48,15 @@ import picocli.CommandLine.Spec;
         subcommands = {BenchCompareCommand.class, BenchMergeCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(45);
-    private static final List<String> START_OPTIONS =
-            List.of("--system", "--broker-cpus", "--broker-set", "--secure", "--work-directory", "--kafka-libs");
+    private static final List<String> START_OPTIONS = List.of(
+            "--system",
+            "--broker-cpus",
+            "--broker-set",
+            "--broker-jvm-option",
+            "--release",
+            "--secure",
+            "--work-directory",
+            "--kafka-libs");
     private static final List<String> SHARD_OPTIONS = List.of("--shard", "--start-time", "--result-file");
 
     @Spec
@@ -92,6 +101,20 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Configuration key of the started nodes. Repeatable.")
     Map<String, String> brokerSettings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--broker-jvm-option",
+            paramLabel = "OPTION",
+            description = "JVM option of the started nodes, such as a profiler's. Repeatable.")
+    List<String> brokerJvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--release",
+            paramLabel = "DIR",
+            description =
+                    "An unpacked epochlog distribution for the nodes. Default: this build, which the clients always use.")
+    @Nullable
+    Path releaseDirectory;
+
     @Option(names = "--secure", description = "Start epochlog with mutual TLS on all connections. Needs stock clients.")
     boolean isSecure;
 
@@ -131,20 +154,36 @@ public final class BenchCommand implements Callable<Integer> {
             ClusterSpec spec = ClusterSpec.DEFAULTS
                     .withBrokerCpus(brokerCpus)
                     .withSettings(isSecure ? ClusterSecurity.createSettings() : Map.of())
-                    .withSettings(brokerSettings);
+                    .withSettings(brokerSettings)
+                    .withJvmOptions(brokerJvmOptions);
+            if (releaseDirectory != null) {
+                rejectOptions(List.of("--system"), "cannot be combined with --release");
+                return printReport(
+                        output,
+                        runOptions
+                                .createLocalBench()
+                                .runWorkload(
+                                        workload,
+                                        releaseDirectory.toString(),
+                                        EpochlogProgram.forRelease(releaseDirectory),
+                                        spec));
+            }
             return printReport(output, runOptions.createLocalBench().runWorkload(workload, system, spec));
         }
         rejectOptions(START_OPTIONS, "applies only to a cluster that bench starts");
         if (cluster != null && shard == null) {
             runOptions.createLocalBench().warmUpClients(workload);
         }
-        BenchRun run = new BenchRun(
-                workload,
-                new BenchOptions(servers, cluster, runOptions.getStockClientLimit(), shard, hasExternalFaults),
-                runOptions::printProgress);
+        BenchOptions options =
+                new BenchOptions(servers, cluster, runOptions.getStockClientLimit(), shard, hasExternalFaults);
         try (CpuAffinity _ =
                 new CpuAffinity(cluster == null ? List.of() : cluster.getSpec().brokerCpus())) {
-            return resultFile == null ? printReport(output, runInterruptibly(run::run)) : runShard(run, resultFile);
+            return resultFile == null
+                    ? printReport(
+                            output,
+                            runInterruptibly(
+                                    () -> LocalShards.runWorkload(workload, options, runOptions::printProgress, true)))
+                    : runShard(new BenchRun(workload, options, runOptions::printProgress), resultFile);
         }
     }
 
@@ -193,7 +232,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         String[] parts = shardText.split("/", -1);
         return new Shard(
-                Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), Instant.ofEpochSecond(startEpochSeconds));
+                Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), Instant.ofEpochSecond(startEpochSeconds), null);
     }
 
     private void rejectOptions(List<String> names, String reason) {

@@ -1,7 +1,9 @@
 package io.epochlog.server.monitoring;
 
+import com.sun.management.ThreadMXBean;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
@@ -11,6 +13,7 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +132,12 @@ public final class PrometheusMetrics implements Metrics {
             JvmBufferPoolMetrics.builder().register(registry);
             JvmGarbageCollectorMetrics.builder().register(registry);
             ProcessMetrics.builder().register(registry);
+            ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+            CounterWithCallback.builder()
+                    .name("jvm_allocated_bytes_total")
+                    .help("Heap bytes that all threads have allocated.")
+                    .callback(callback -> callback.call((double) threads.getTotalThreadAllocatedBytes()))
+                    .register(registry);
         }
         gaugeValues = currentGaugeValues;
         familyScrapes.forEach((name, scrape) -> familySamples.put(name, scrape.awaitSamples()));

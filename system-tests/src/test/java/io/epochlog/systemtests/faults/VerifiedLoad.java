@@ -71,6 +71,7 @@ public final class VerifiedLoad implements AutoCloseable {
             burst=none
             linger_ms=5
             compression=none
+            group_protocol=consumer
             commit_interval_ms=500
             warmup_s=0
             duration_s=400

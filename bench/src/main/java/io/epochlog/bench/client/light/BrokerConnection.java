@@ -122,6 +122,10 @@ final class BrokerConnection {
     }
 
     void sendRaw(AbstractRequest.Builder<?> request, BodyHandler handler, Runnable onDisconnect) {
+        sendRaw(request, network.getSettings().requestTimeoutMs(), handler, onDisconnect);
+    }
+
+    void sendRaw(AbstractRequest.Builder<?> request, long timeoutMs, BodyHandler handler, Runnable onDisconnect) {
         short version = (short)
                 Math.min(maxVersions.getOrDefault(request.apiKey(), (short) -1), request.latestAllowedVersion());
         if (version < request.oldestAllowedVersion()) {
@@ -131,8 +135,7 @@ final class BrokerConnection {
         EncodedRequest encodedRequest = EncodedRequest.encodeRequest(
                 request.build(version).data(), version, network.getClientId(), nextCorrelationId++);
         ByteBuffer encoded = encodedRequest.payload();
-        long deadlineUs =
-                ClientNetwork.getTimeUs() + 1000L * network.getSettings().requestTimeoutMs();
+        long deadlineUs = ClientNetwork.getTimeUs() + 1000 * timeoutMs;
         inFlight.add(new InFlightRequest(encodedRequest.decoder(), deadlineUs, handler, onDisconnect));
         Channel open = Objects.requireNonNull(channel);
         ByteBuf frame = open.alloc()
@@ -216,14 +219,16 @@ final class BrokerConnection {
         network.handleDisconnect();
     }
 
-    /** One timer per connection suffices, since deadlines are in request order. */
+    /** Responses arrive in request order, so one timer checks the oldest request, at least once per request timeout. */
     private void scheduleTimeoutCheck() {
         if (!isTimeoutCheckScheduled && !inFlight.isEmpty()) {
             isTimeoutCheckScheduled = true;
             network.getEventLoop()
                     .schedule(
                             this::checkTimeout,
-                            inFlight.element().deadlineUs() - ClientNetwork.getTimeUs(),
+                            Math.min(
+                                    inFlight.element().deadlineUs() - ClientNetwork.getTimeUs(),
+                                    1000L * network.getSettings().requestTimeoutMs()),
                             TimeUnit.MICROSECONDS);
         }
     }

@@ -46,8 +46,6 @@ final class CommittedOffsets {
         }
         OffsetFetchRequestData.OffsetFetchRequestGroup group = new OffsetFetchRequestData.OffsetFetchRequestGroup()
                 .setGroupId(membership.getGroupId())
-                .setMemberId(membership.getMemberId())
-                .setMemberEpoch(membership.getMemberEpoch())
                 .setTopics(AssignedPartition.groupByTopic(requested.values()).stream()
                         .map(topic -> new OffsetFetchRequestData.OffsetFetchRequestTopics()
                                 .setName(topic.getFirst().topicPartition.topic())
@@ -56,6 +54,7 @@ final class CommittedOffsets {
                                         .map(partition -> partition.topicPartition.partition())
                                         .toList()))
                         .toList());
+        membership.identifyMember(group);
         Runnable retryRemaining =
                 () -> requested.values().forEach(partition -> partition.requestTimeUs = network.computeRetryTimeUs(0));
         coordinator.send(

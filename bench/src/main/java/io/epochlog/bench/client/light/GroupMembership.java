@@ -1,63 +1,38 @@
 package io.epochlog.bench.client.light;
 
 import io.epochlog.bench.client.ConsumerTask;
-import io.epochlog.bench.workload.Workload;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
-import org.apache.kafka.common.requests.ConsumerGroupHeartbeatResponse;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Coordinator discovery and the KIP-848 heartbeats of one member. Owned by the consumer's event loop. */
-final class GroupMembership {
-    private static final int JOIN_EPOCH = 0;
-    private static final int LEAVE_EPOCH = -1;
+/** Coordinator discovery and the protocol-independent state of one member. Owned by the consumer's event loop. */
+abstract class GroupMembership {
 
     private final ClientNetwork network;
-    private final MetadataUpdater metadata;
-    private final ConsumerConfig config;
-    private final ConsumerTask task;
+
     private final Runnable onAssignmentLost;
     private final String groupId;
-    private final String memberId = Uuid.randomUuid().toString();
 
     private @Nullable BrokerConnection coordinator;
     private long discoveryTimeUs;
     private int discoveryFailureCount;
 
-    private int memberEpoch = JOIN_EPOCH;
-    private long heartbeatTimeUs;
-    private boolean isHeartbeatInFlight;
-    private int heartbeatFailureCount;
     private long heartbeatSuccessTimeUs = ClientNetwork.getTimeUs();
     private Errors lastError = Errors.NONE;
     private @Nullable Set<Integer> newAssignment;
-    private List<ConsumerGroupHeartbeatRequestData.TopicPartitions> ownedPartitions = List.of();
-    private boolean isAcknowledgementPending;
 
-    GroupMembership(
-            ClientNetwork network,
-            MetadataUpdater metadata,
-            ConsumerConfig config,
-            ConsumerTask task,
-            Runnable onAssignmentLost) {
+    GroupMembership(ClientNetwork network, ConsumerTask task, Runnable onAssignmentLost) {
+
         this.network = network;
-        this.metadata = metadata;
-        this.config = config;
-        this.task = task;
         this.onAssignmentLost = onAssignmentLost;
         groupId = network.getContext().names().getGroupName(task.getGroupIndex());
     }
@@ -66,20 +41,12 @@ final class GroupMembership {
         return groupId;
     }
 
-    String getMemberId() {
-        return memberId;
-    }
-
-    int getMemberEpoch() {
-        return memberEpoch;
-    }
-
     long getHeartbeatSuccessTimeUs() {
         return heartbeatSuccessTimeUs;
     }
 
     String describeState() {
-        return "group " + groupId + ", memberEpoch=" + memberEpoch + ", coordinator="
+        return "group " + groupId + ", memberEpoch=" + getMemberEpoch() + ", coordinator="
                 + (coordinator == null ? "unknown" : coordinator.describeState()) + ", lastError=" + lastError;
     }
 
@@ -102,7 +69,7 @@ final class GroupMembership {
         switch (error) {
             case NOT_COORDINATOR, COORDINATOR_NOT_AVAILABLE, REQUEST_TIMED_OUT -> forgetCoordinator();
             // The next heartbeat brings the new epoch, or fences the member.
-            case STALE_MEMBER_EPOCH, UNKNOWN_MEMBER_ID -> {}
+            case STALE_MEMBER_EPOCH, UNKNOWN_MEMBER_ID, ILLEGAL_GENERATION, REBALANCE_IN_PROGRESS -> {}
             default -> RequestErrors.requireRetriable(requestName, error);
         }
     }
@@ -115,101 +82,45 @@ final class GroupMembership {
         return assignment;
     }
 
-    /** Reports the owned partitions in a heartbeat, without waiting for the interval. */
-    void acknowledgeAssignment(Collection<AssignedPartition> partitions) {
-        ownedPartitions = AssignedPartition.groupByTopic(partitions).stream()
-                .map(topic -> new ConsumerGroupHeartbeatRequestData.TopicPartitions()
-                        .setTopicId(topic.getFirst().topicId)
-                        .setPartitions(topic.stream()
-                                .map(partition -> partition.topicPartition.partition())
-                                .toList()))
-                .toList();
-        isAcknowledgementPending = true;
-    }
+    /** Returns the generation or member epoch that an OffsetCommit request carries. */
+    abstract int getMemberEpoch();
 
-    void sendHeartbeatIfDue(BrokerConnection connection) {
-        boolean isUrgent = isAcknowledgementPending && heartbeatFailureCount == 0;
-        if (isHeartbeatInFlight || !(isUrgent || network.isDue(heartbeatTimeUs))) {
-            return;
-        }
-        ConsumerGroupHeartbeatRequestData request = createHeartbeat(memberEpoch);
-        boolean sendsAllFields = memberEpoch == JOIN_EPOCH || heartbeatFailureCount > 0;
-        if (sendsAllFields) {
-            request.setRebalanceTimeoutMs(config.getInt("max.poll.interval.ms"))
-                    .setSubscribedTopicNames(task.getSubscribedTopics())
-                    .setServerAssignor(config.getString("group.remote.assignor"));
-        }
-        if (sendsAllFields || isAcknowledgementPending) {
-            request.setTopicPartitions(ownedPartitions);
-        }
-        isAcknowledgementPending = false;
-        isHeartbeatInFlight = true;
-        connection.send(
-                new ConsumerGroupHeartbeatRequest.Builder(request),
-                ConsumerGroupHeartbeatResponse.class,
-                response -> handleHeartbeat(response.data()),
-                this::scheduleHeartbeatRetry);
-    }
+    abstract String getMemberId();
+
+    /** Adds the member's identity to an OffsetFetch request, if the protocol sends it. */
+    abstract void identifyMember(OffsetFetchRequestData.OffsetFetchRequestGroup group);
+
+    /** Called once the consumer owns exactly the partitions of the last {@link #takeNewAssignment}. */
+    abstract void acknowledgeAssignment(Collection<AssignedPartition> partitions);
+
+    abstract void sendRequestIfDue(BrokerConnection connection);
+
+    abstract AbstractRequest.Builder<?> createLeaveRequest();
 
     /** Completes with whether the coordinator answered. */
     CompletableFuture<Boolean> leaveGroup() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         if (coordinator != null && coordinator.isReady()) {
-            coordinator.sendRaw(
-                    new ConsumerGroupHeartbeatRequest.Builder(createHeartbeat(LEAVE_EPOCH)),
-                    (_, _) -> result.complete(true),
-                    () -> result.complete(false));
+            coordinator.sendRaw(createLeaveRequest(), (_, _) -> result.complete(true), () -> result.complete(false));
         } else {
             result.complete(false);
         }
         return result;
     }
 
-    private ConsumerGroupHeartbeatRequestData createHeartbeat(int epoch) {
-        return new ConsumerGroupHeartbeatRequestData()
-                .setGroupId(groupId)
-                .setMemberId(memberId)
-                .setMemberEpoch(epoch);
+    void setNewAssignment(Set<Integer> partitionIndexes) {
+        newAssignment = partitionIndexes;
     }
 
-    private void handleHeartbeat(ConsumerGroupHeartbeatResponseData response) {
-        Errors error = Errors.forCode(response.errorCode());
-        if (error == Errors.NONE) {
-            isHeartbeatInFlight = false;
-            heartbeatFailureCount = 0;
-            heartbeatSuccessTimeUs = ClientNetwork.getTimeUs();
-            heartbeatTimeUs = ClientNetwork.getTimeUs() + 1000L * response.heartbeatIntervalMs();
-            memberEpoch = response.memberEpoch();
-            if (response.assignment() != null) {
-                newAssignment = toPartitionIndexes(response.assignment());
-            }
-            return;
-        }
-        if (error == Errors.FENCED_MEMBER_EPOCH || error == Errors.UNKNOWN_MEMBER_ID) {
-            lastError = error;
-            memberEpoch = JOIN_EPOCH;
-            newAssignment = null;
-            ownedPartitions = List.of();
-            onAssignmentLost.run();
-        } else {
-            handleCoordinatorError("ConsumerGroupHeartbeat", error);
-        }
-        scheduleHeartbeatRetry();
+    void recordHeartbeatSuccess() {
+        heartbeatSuccessTimeUs = ClientNetwork.getTimeUs();
     }
 
-    private void scheduleHeartbeatRetry() {
-        isHeartbeatInFlight = false;
-        heartbeatTimeUs = network.computeRetryTimeUs(heartbeatFailureCount++);
-    }
-
-    private Set<Integer> toPartitionIndexes(ConsumerGroupHeartbeatResponseData.Assignment assignment) {
-        Workload.Topology topology = network.getContext().workload().topology();
-        Set<Integer> indexes = new HashSet<>();
-        for (ConsumerGroupHeartbeatResponseData.TopicPartitions topic : assignment.topicPartitions()) {
-            int topicIndex = metadata.getSnapshot().getTopicIndex(topic.topicId(), "");
-            topic.partitions().forEach(partition -> indexes.add(topology.getPartitionIndex(topicIndex, partition)));
-        }
-        return indexes;
+    /** Drops all partitions without a commit, because the coordinator no longer knows the member's epoch. */
+    void loseAssignment(Errors error) {
+        lastError = error;
+        newAssignment = null;
+        onAssignmentLost.run();
     }
 
     private void forgetCoordinator() {

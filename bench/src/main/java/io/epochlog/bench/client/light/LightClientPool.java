@@ -64,7 +64,8 @@ public final class LightClientPool implements ClientPool {
     private final Semaphore metadataPermits;
     private final List<LightClient> clients = new ArrayList<>();
 
-    public LightClientPool(RunContext context, int shardCount) {
+    /** {@code cpuCount} is this process's share of the CPUs. */
+    public LightClientPool(RunContext context, int shardCount, int cpuCount) {
         this.context = context;
         Workload workload = context.workload();
         checkSupported(workload);
@@ -81,8 +82,7 @@ public final class LightClientPool implements ClientPool {
                 workload.traffic().rate() * workload.traffic().getMaxValueSize() * (1 + topology.groupCount()) / 2e8;
         double threadCount =
                 Math.ceil(Math.max(Math.max(threadsForRate, threadsForBytes), threadsForClients) / shardCount);
-        int eventLoopCount =
-                (int) Math.min(Math.max(2, threadCount), Runtime.getRuntime().availableProcessors());
+        int eventLoopCount = (int) Math.min(Math.max(2, threadCount), cpuCount);
         metadataPermits =
                 new Semaphore(eventLoopCount * Math.ceilDiv(METADATA_PARTITIONS_PER_THREAD, topology.partitionCount()));
         eventLoops = new MultiThreadIoEventLoopGroup(
@@ -94,10 +94,6 @@ public final class LightClientPool implements ClientPool {
         Workload.ClientSettings settings = workload.clients();
         checkProperties("producer.", settings.producerProperties(), SUPPORTED_PRODUCER_PROPERTIES);
         checkProperties("consumer.", settings.consumerProperties(), SUPPORTED_CONSUMER_PROPERTIES);
-        if (!"consumer".equalsIgnoreCase(settings.consumerProperties().get("group.protocol"))) {
-            throw new BenchException(
-                    "light clients need group_protocol=consumer; use --clients stock for the classic protocol");
-        }
     }
 
     @Override

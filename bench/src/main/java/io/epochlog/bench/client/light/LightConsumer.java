@@ -10,7 +10,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member of a KIP-848 group. Like {@code StockConsumer}, it commits periodically and before it gives up partitions.
+ * A member of a consumer group. Like {@code StockConsumer}, it commits periodically and before it gives up partitions.
  * This class reconciles the assignment; the requests are sent by its parts. Owned by its event loop.
  */
 final class LightConsumer implements LightClient {
@@ -45,7 +45,9 @@ final class LightConsumer implements LightClient {
         this.task = task;
         metadata =
                 new MetadataUpdater(network, cache, metadataPermits, task.getSubscribedTopics(), this::updateLeaders);
-        membership = new GroupMembership(network, metadata, config, task, this::loseAssignment);
+        membership = "classic".equalsIgnoreCase(config.getString("group.protocol"))
+                ? new ClassicGroupMembership(network, config, task, this::loseAssignment)
+                : new ConsumerGroupMembership(network, metadata, config, task, this::loseAssignment);
         committedOffsets = new CommittedOffsets(network, metadata, membership, task);
         positions = new PositionResolver(network, metadata);
         fetcher = new PartitionFetcher(network, metadata, config, task);
@@ -64,7 +66,7 @@ final class LightConsumer implements LightClient {
             BrokerConnection coordinator = membership.findReadyCoordinator();
             if (coordinator != null) {
                 reconcileAssignment(coordinator);
-                membership.sendHeartbeatIfDue(coordinator);
+                membership.sendRequestIfDue(coordinator);
                 committedOffsets.fetchMissingOffsets(coordinator, partitions.values());
                 if (network.isDue(commitTimeUs)) {
                     commitTimeUs = ClientNetwork.getTimeUs() + commitIntervalUs;
