@@ -50,6 +50,8 @@ timeline collections, and the 4.4 branch. We read the commit messages of the fix
 | Streams and share groups, logging, Javadoc, refactoring | Not served, or no change in behavior | |
 
 Waiting for a stable group was simpler than converting in every state, as Kafka now does. It costs the new member one rebalance.
+A run with librdkafka 2.14.1 showed that Kafka never migrates its `cooperative-sticky` groups, because their assignments have user
+data. That is a copy of the member's subscription data, so we drop it when the two are equal.
 On 0.1.0, 50 of the 54 cases of `ProtocolUpgradeTest`, `MembershipTest` and `GroupFuzzTest` fail.
 
 ## Departed members
@@ -73,7 +75,7 @@ the refresh. We use the topics that all members with the expression may describe
 | 0.1.0: Kafka's maps and a record object each | Failed at 6 million in 1 GiB |
 | Arrays of `long` and `int` | 720 MB (computed), and a sparse group pays for whole topics |
 | A file or the log itself, with an index | Small, but every commit and fetch can wait for a disk, also a full one. Not built |
-| Varint blocks of 64 partitions (chosen) | About 410 MB |
+| Varint blocks of 64 partitions (chosen) | About 420 MB (computed). One broker with 69 million used 568 MiB in all, garbage included |
 
 A limit per broker does not survive a failover, and brokers do not know each other's use. A fixed share per offsets partition
 needs no coordination. Members cannot use such shares, since one group of 10,000 exceeds a fiftieth of any heap. They have a limit

@@ -4,11 +4,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
@@ -86,8 +88,13 @@ final class ProtocolUpgrade {
                             .forEach(index -> corrected |= !claimPartition(owned, topic.topic(), index)));
         }
         assignments.forEach((member, owned) -> {
-            byte[] subscription = member.metadata(group.protocolName().orElseThrow());
-            requireWellFormed(EmbeddedProtocol.parseSubscription(subscription))
+            ConsumerProtocolSubscription subscription = requireWellFormed(EmbeddedProtocol.parseSubscription(
+                    member.metadata(group.protocolName().orElseThrow())));
+            // Kafka refuses to lose an assignor's user data, but librdkafka's is only a copy of the member's own.
+            if (Objects.equals(owned.userData(), subscription.userData())) {
+                owned.setUserData(null);
+            }
+            subscription
                     .ownedPartitions()
                     .forEach(topic -> topic.partitions()
                             .forEach(index -> corrected |= claimPartition(owned, topic.topic(), index)));

@@ -32,6 +32,8 @@ final class ClassicMember {
     String memberId = "";
     String instanceId;
     byte[] subscriptionOverride;
+    byte[] subscriptionUserData = {};
+    byte[] assignmentUserData = {};
     int generationId;
     int sessionTimeoutMs = 45_000;
     List<String> topicNames = List.of("events");
@@ -60,8 +62,8 @@ final class ClassicMember {
                 .setProtocolType("consumer");
         byte[] subscription = subscriptionOverride != null
                 ? subscriptionOverride
-                : Utils.toArray(ConsumerProtocol.serializeSubscription(
-                        new ConsumerPartitionAssignor.Subscription(topicNames, null, ownedPartitions)));
+                : Utils.toArray(ConsumerProtocol.serializeSubscription(new ConsumerPartitionAssignor.Subscription(
+                        topicNames, ByteBuffer.wrap(subscriptionUserData), ownedPartitions)));
         protocolNames.forEach(name -> request.protocols()
                 .add(new JoinGroupRequestProtocol().setName(name).setMetadata(subscription)));
         return fixture.<JoinGroupResponseData>send(request, version).thenCompose(response -> {
@@ -91,8 +93,9 @@ final class ClassicMember {
             request.assignments()
                     .add(new SyncGroupRequestAssignment()
                             .setMemberId(member.memberId())
-                            .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(
-                                    new ConsumerPartitionAssignor.Assignment(partitions)))));
+                            .setAssignment(Utils.toArray(
+                                    ConsumerProtocol.serializeAssignment(new ConsumerPartitionAssignor.Assignment(
+                                            partitions, ByteBuffer.wrap(assignmentUserData))))));
         }
         return fixture.send(request, Math.min(version, ApiKeys.SYNC_GROUP.latestVersion()));
     }

@@ -10,9 +10,12 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A classic group's partitions have exactly one owner while it migrates to KIP-848. */
 class ProtocolUpgradeTest {
@@ -105,6 +108,17 @@ class ProtocolUpgradeTest {
         SyncGroupResponseData response = fixture.awaitResponse(first.sendSync(new JoinGroupResponseData()));
         assertThat(response.errorCode()).isZero();
         assertThat(response.protocolName()).isEqualTo("range");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"own, NONE", "other, GROUP_ID_NOT_FOUND"})
+    void migratesOnlyIfNoUserDataIsLost(String assignedUserData, Errors expectedError) {
+        first.subscriptionUserData = Utils.utf8("own");
+        first.assignmentUserData = Utils.utf8(assignedUserData);
+        formGroup(_ -> List.of(0), first);
+
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin(ClassicMember.GROUP_ID, "new")))
+                .isEqualTo(expectedError);
     }
 
     @Test
