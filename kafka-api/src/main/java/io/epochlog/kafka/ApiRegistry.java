@@ -4,6 +4,7 @@ import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AccessRules;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.InPlaceHandler;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.kafka.session.Session;
@@ -26,7 +27,7 @@ import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** The served APIs, and therefore the advertised ones. Every request passes through {@link #decodeFrame}, which applies the entry limit and the {@link AccessGate}. Filled before the first session, then read by all threads. */
+/** The served APIs, and therefore the advertised ones. Every request that the {@link InPlaceDispatcher} does not take passes through {@link #decodeFrame}, which applies the entry limit and the {@link AccessGate}. Filled before the first session, then read by all threads. */
 final class ApiRegistry implements Session.FrameDecoder {
     /** A smaller frame cannot decode to much memory, so its entries are not counted. */
     private static final int MIN_COUNTED_FRAME_BYTES = 16 * 1024;
@@ -41,6 +42,7 @@ final class ApiRegistry implements Session.FrameDecoder {
     private final AccessRules rules;
     private final int maxEntryCount;
     private final @Nullable AccessGate gate;
+    private final InPlaceDispatcher inPlaceDispatcher;
     private @Nullable BiConsumer<Exchange, byte[]> rawTokenHandler;
 
     /** Without a {@code gate}, every client may do everything. */
@@ -48,6 +50,7 @@ final class ApiRegistry implements Session.FrameDecoder {
         maxEntryCount = settings.maxRequestEntries();
         this.rules = rules;
         this.gate = gate;
+        inPlaceDispatcher = new InPlaceDispatcher(gate);
     }
 
     /** Serves every stable version of {@code apiKey} that the codec knows. */
@@ -71,6 +74,11 @@ final class ApiRegistry implements Session.FrameDecoder {
         });
     }
 
+    void registerInPlaceHandler(ApiKeys apiKey, StartMode startMode, InPlaceHandler handler) {
+        registerDecoder(apiKey, startMode, handler);
+        inPlaceDispatcher.registerHandler(apiKey, startMode, handler);
+    }
+
     void registerOperatorDecoder(RequestDecoder decoder) {
         apisByKey.put(
                 OperatorProtocol.API_KEY,
@@ -83,6 +91,11 @@ final class ApiRegistry implements Session.FrameDecoder {
 
     List<ApiKeys> getAdvertisedKeys() {
         return advertisedKeys;
+    }
+
+    @Override
+    public boolean tryHandleInPlace(Session session, ByteBuffer frame) {
+        return inPlaceDispatcher.tryStartRequest(session, frame);
     }
 
     @Override

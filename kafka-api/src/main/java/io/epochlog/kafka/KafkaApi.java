@@ -10,10 +10,9 @@ import io.epochlog.kafka.admin.LogDirsHandler;
 import io.epochlog.kafka.admin.OperatorHandler;
 import io.epochlog.kafka.admin.ReassignmentHandler;
 import io.epochlog.kafka.admin.TopicAdminHandler;
-import io.epochlog.kafka.common.DeadlineQueue;
-import io.epochlog.kafka.common.DiskReadLimiter;
 import io.epochlog.kafka.common.ImageRefresher;
 import io.epochlog.kafka.common.LeaderResolver;
+import io.epochlog.kafka.common.TimerWheel;
 import io.epochlog.kafka.fetch.FetchHandler;
 import io.epochlog.kafka.fetch.OffsetLookupHandler;
 import io.epochlog.kafka.metadata.MetadataHandler;
@@ -28,6 +27,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.KafkaApiSettings;
+import io.epochlog.kafka.session.MemoryBudget;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.RequestLatencies;
 import io.epochlog.kafka.session.Session;
@@ -55,7 +55,6 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -89,11 +88,12 @@ public final class KafkaApi {
                 store,
                 new ImageRefresher(runtime.loop(), controller),
                 new LeaderResolver(controller, replicas),
-                new DiskReadLimiter(settings.maxColdReadBytes()),
+                MemoryBudget.createBudget(settings, runtime.metrics()),
                 new RefusalLog(runtime),
                 new RequestLatencies(runtime.metrics()),
-                new DeadlineQueue(runtime.loop()));
-        sessions = new SessionRegistry(runtime, settings, replicas, context.refusals());
+                new TimerWheel(runtime.loop()));
+        runtime.batchingDelay().setMaxDelayMs(settings.maxFetchPacingMs());
+        sessions = new SessionRegistry(context, replicas);
         AccessRules rules = new AccessRules();
         apis = new ApiRegistry(
                 settings, rules, settings.security().authenticationRequired() ? new AccessGate(context, rules) : null);
@@ -149,9 +149,8 @@ public final class KafkaApi {
     }
 
     private void registerDataApis() {
-        apis.registerDecoder(ApiKeys.PRODUCE, StartMode.PIPELINED, new ProduceHandler(context, sessions));
-        apis.registerHandler(
-                ApiKeys.FETCH, StartMode.SERIAL, FetchRequestData::new, new FetchHandler(context)::handleRequest);
+        apis.registerInPlaceHandler(ApiKeys.PRODUCE, StartMode.PIPELINED, new ProduceHandler(context));
+        apis.registerInPlaceHandler(ApiKeys.FETCH, StartMode.SERIAL, new FetchHandler(context));
         OffsetLookupHandler lookups = new OffsetLookupHandler(context);
         apis.registerHandler(
                 ApiKeys.LIST_OFFSETS, StartMode.PIPELINED, ListOffsetsRequestData::new, lookups::handleListOffsets);

@@ -17,7 +17,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -39,13 +39,17 @@ public final class TestClient implements ClientConnection {
     private final ArrayDeque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
     private int nextCorrelationId;
+    private int sentFrameCount;
     /** Runs after each response has arrived. */
     public Runnable responseListener = () -> {};
 
     public @Nullable String certificateSubject;
 
-    public BooleanSupplier transportBacklogged = () -> false;
+    /** Stands for {@link #deferIfTransportIsBehind}. */
+    public Predicate<Runnable> transportBehind = _ -> false;
+
     public boolean transportCongested;
+    public int inPlaceCount;
     public boolean closed;
     public boolean readingPaused;
 
@@ -61,7 +65,24 @@ public final class TestClient implements ClientConnection {
     }
 
     public void sendFrame(ByteBuffer frame) {
-        loop.execute(session.decodeRequest(frame));
+        // Requests take both paths in turn: that of a network thread, and that of a broker with one core.
+        if (sentFrameCount++ % 3 == 0) {
+            loop.execute(session.decodeRequest(frame));
+            return;
+        }
+        loop.execute(() -> {
+            if (session.tryHandleInPlace(frame)) {
+                inPlaceCount++;
+                frame.clear().put(new byte[frame.capacity()]);
+            } else {
+                session.decodeRequest(frame).run();
+            }
+        });
+    }
+
+    /** Runs {@code onAdmitted} once the broker would read a request of {@code sizeBytes}. */
+    public void announceLargeRequest(int sizeBytes, Runnable onAdmitted) {
+        loop.execute(() -> session.admitLargeRequest(sizeBytes, onAdmitted));
     }
 
     public void sendRequest(ApiMessage request) {
@@ -134,8 +155,8 @@ public final class TestClient implements ClientConnection {
         return responses.size();
     }
 
-    public void setWritable(boolean writable) {
-        loop.execute(() -> session.handleWritabilityChange(writable));
+    public void setUnsentBytes(long sizeBytes) {
+        loop.execute(() -> session.handleUnsentBytes(sizeBytes));
     }
 
     @Override
@@ -151,10 +172,9 @@ public final class TestClient implements ClientConnection {
     @Override
     public void send(ResponseFrame response) {
         assertThat(closed).isFalse();
-        ByteBuffer frame = ByteBuffer.allocate(response.getSizeBytes());
+        ByteBuffer frame = ByteBuffer.allocate(response.getMaxSizeBytes());
         response.writeTo(frame);
-        assertThat(frame.remaining()).isZero();
-        assertThat(frame.flip().getInt()).isEqualTo(response.getSizeBytes() - Integer.BYTES);
+        assertThat(frame.flip().getInt()).isEqualTo(frame.remaining());
         responses.addLast(frame);
         responseListener.run();
     }
@@ -165,8 +185,8 @@ public final class TestClient implements ClientConnection {
     }
 
     @Override
-    public boolean isTransportBacklogged() {
-        return transportBacklogged.getAsBoolean();
+    public boolean deferIfTransportIsBehind(Runnable retryTask) {
+        return transportBehind.test(retryTask);
     }
 
     @Override

@@ -101,6 +101,15 @@ public final class TestCluster {
                 .forEach(otherId -> simulation.getNetwork().partition(brokerId, otherId));
     }
 
+    /** Sets the batching delay of {@code brokerId} to its maximum, or to zero unless the network is congested. */
+    public void setSaturated(int brokerId, boolean saturated) {
+        getBroker(brokerId).runtime().batchingDelay().addExcessCpuNanos(saturated ? 10_000_000_000L : -10_000_000_000L);
+    }
+
+    public long readGauge(int brokerId, String metricName) {
+        return simulation.getNode(brokerId).getMetrics().readGauge(metricName);
+    }
+
     public long getCount(int brokerId, String metricName) {
         return simulation.getNode(brokerId).getMetrics().getCount(metricName);
     }

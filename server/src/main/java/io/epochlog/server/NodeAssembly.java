@@ -19,6 +19,7 @@ import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.disk.FileDisk;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.loop.UtilizationSampler;
 import io.epochlog.server.loop.WorkerThreads;
 import io.epochlog.server.monitoring.MonitoringServer;
 import io.epochlog.server.monitoring.NodeMetrics;
@@ -159,6 +160,7 @@ final class NodeAssembly {
             networkLoops.add(startIoLoop("network-" + index));
             StallMonitor.monitorLoop(networkLoops.getLast(), metrics);
         }
+        UtilizationSampler.startSampling(runtime.batchingDelay(), stateLoop, networkLoops);
         int port = new KafkaListener(
                         stateLoop,
                         networkLoops,

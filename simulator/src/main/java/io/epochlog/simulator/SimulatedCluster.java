@@ -139,6 +139,7 @@ public final class SimulatedCluster {
                             nodeId,
                             new SimulatedBroker(
                                     runtime, BrokerNode.start(runtime, settings.createBrokerSettings(nodeId))));
+                    varyBatchingDelay(runtime);
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -291,5 +292,14 @@ public final class SimulatedCluster {
                 && state.targetReplicas().isEmpty()
                 && state.isr().size() == state.replicas().size()
                 && state.isr().stream().allMatch(image::isLive);
+    }
+
+    /** Simulated threads use no CPU time, so the delay takes a random walk over its whole range. */
+    private static void varyBatchingDelay(NodeRuntime runtime) {
+        runtime.loop()
+                .repeatEveryMs(
+                        500,
+                        () -> runtime.batchingDelay()
+                                .addExcessCpuNanos(runtime.random().nextLong(-200_000_000, 150_000_000)));
     }
 }

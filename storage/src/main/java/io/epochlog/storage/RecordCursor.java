@@ -26,10 +26,12 @@ public final class RecordCursor implements Closeable {
     private static final int MAX_VARINT_BYTES = 5;
     private static final int MAX_VARLONG_BYTES = 10;
 
-    private final byte[] bytes;
-    private final @Nullable InputStream source;
+    private final byte[] buffer;
+    private final BufferSupplier codecBuffers;
     private final long maxDecompressedBytes;
-    private final long baseTimestampMs;
+    private byte[] bytes;
+    private @Nullable InputStream source;
+    private long baseTimestampMs;
     private int position;
     private int limit;
 
@@ -42,25 +44,34 @@ public final class RecordCursor implements Closeable {
 
     /** Opens a validated batch that fills a heap buffer. */
     RecordCursor(ByteBuffer batch) throws RecordFormatException {
-        this(batch, new byte[isCompressed(batch) ? BUFFER_BYTES : 0], BufferSupplier.NO_CACHING, Integer.MAX_VALUE);
+        this(new byte[isCompressed(batch) ? BUFFER_BYTES : 0], BufferSupplier.NO_CACHING, Integer.MAX_VALUE);
+        openBatch(batch);
     }
 
-    /** Opens the batch that fills the heap buffer {@code batch}. {@code buffer} is in use until {@link #close}. */
-    @SuppressWarnings("ByteBufferBackingArray")
-    public RecordCursor(ByteBuffer batch, byte[] buffer, BufferSupplier codecBuffers, long maxDecompressedBytes)
-            throws RecordFormatException {
+    /** Creates a cursor for one batch after another. It decompresses through {@code buffer}. */
+    public RecordCursor(byte[] buffer, BufferSupplier codecBuffers, long maxDecompressedBytes) {
+        this.buffer = buffer;
+        this.codecBuffers = codecBuffers;
         this.maxDecompressedBytes = maxDecompressedBytes;
-        baseTimestampMs = BatchHeader.getBaseTimestampMs(batch, 0);
-        if (!isCompressed(batch)) {
+        bytes = buffer;
+    }
+
+    /** Opens the batch between the position and the limit of the heap buffer {@code batch}, until {@link #close}. */
+    @SuppressWarnings("ByteBufferBackingArray")
+    public void openBatch(ByteBuffer batch) throws RecordFormatException {
+        baseTimestampMs = BatchHeader.getBaseTimestampMs(batch, batch.position());
+        if (isCompressed(batch)) {
+            source = openSource(batch.slice(), codecBuffers, maxDecompressedBytes);
+            bytes = buffer;
+            position = 0;
+            limit = 0;
+        } else {
             source = null;
             bytes = batch.array();
-            position = batch.arrayOffset() + BatchHeader.SIZE_BYTES;
+            position = batch.arrayOffset() + batch.position() + BatchHeader.SIZE_BYTES;
             limit = batch.arrayOffset() + batch.limit();
-            bufferPosition = -position;
-        } else {
-            source = openSource(batch, codecBuffers, maxDecompressedBytes);
-            bytes = buffer;
         }
+        bufferPosition = -position;
     }
 
     /** Returns how many bytes the codec has delivered. */
@@ -172,7 +183,7 @@ public final class RecordCursor implements Closeable {
     }
 
     public static boolean isCompressed(ByteBuffer batch) {
-        return BatchHeader.getCompressionId(batch, 0) != CompressionType.NONE.id;
+        return BatchHeader.getCompressionId(batch, batch.position()) != CompressionType.NONE.id;
     }
 
     private static InputStream openSource(ByteBuffer batch, BufferSupplier codecBuffers, long maxBytes)

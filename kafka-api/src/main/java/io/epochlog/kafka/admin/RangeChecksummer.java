@@ -5,6 +5,7 @@ import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
@@ -36,9 +37,23 @@ final class RangeChecksummer {
     }
 
     void readNextBatches() {
-        context.diskReads()
-                .readCommitted(
-                        () -> context.store().findLog(range.partitionId()), nextOffset, READ_BYTES, this::addBatches);
+        context.budget().diskReads().reserveBytes(READ_BYTES, reservation -> {
+            Consumer<ByteBuffer> completion = batches -> {
+                reservation.releaseBytes();
+                addBatches(batches);
+            };
+            PartitionLog log = context.store().findLog(range.partitionId());
+            if (log != null && nextOffset >= log.getLogStartOffset() && nextOffset < log.getHighWatermark()) {
+                log.read(
+                        nextOffset,
+                        log.getHighWatermark(),
+                        READ_BYTES,
+                        ReadPriority.CONSUMER,
+                        result -> completion.accept(result.getBatchesOrEmpty()));
+            } else {
+                completion.accept(ByteBuffer.allocate(0));
+            }
+        });
     }
 
     private void addBatches(ByteBuffer batches) {

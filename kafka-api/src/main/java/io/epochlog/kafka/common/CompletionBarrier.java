@@ -12,6 +12,11 @@ public final class CompletionBarrier {
         this.task = task;
     }
 
+    /** Restores the one open part, so that the barrier can be used again after its task has run. */
+    public void resetParts() {
+        openPartCount = 1;
+    }
+
     public void addPart() {
         openPartCount++;
     }

@@ -1,163 +1,114 @@
 package io.epochlog.kafka.fetch;
 
-import io.epochlog.kafka.common.DeadlineQueue;
-import io.epochlog.kafka.session.ConsumerState;
-import io.epochlog.kafka.session.Exchange;
-import io.epochlog.kafka.session.Session;
-import io.epochlog.replication.LeaderListener;
+import io.epochlog.kafka.common.TimerWheel;
+import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.replication.PartitionLeader;
-import io.epochlog.runtime.Timer;
-import java.util.ArrayList;
+import io.epochlog.runtime.BatchingDelay;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The wait of a Fetch request, within its maximum wait: first for {@code minBytes}, and then, if the consumer is paced,
- * for further records until the first has spent the pacing interval on this broker. Confined to the state thread.
+ * The wait of one connection's Fetch requests, within their maximum wait: first for {@code minBytes}, and then for
+ * further records until the first has spent the {@link BatchingDelay} on this broker. Confined to the state thread.
  */
-final class LongPoll implements Runnable {
-
+final class LongPoll {
+    /** Expiries are multiples of this, so that idle consumers share their wake-ups. */
     private static final long EXPIRY_STEP_MS = 16;
+
     private static final long MIN_ROUNDED_WAIT_MS = 100;
+    private static final long NO_COMMIT = -1;
 
-    private enum Phase {
-        LISTENING,
-        PACING,
-        ENDING
-    }
+    /** A response of this size is worth its socket calls, so the next one is not delayed. */
+    private static final int LARGE_RESPONSE_BYTES = 256 * 1024;
 
-    private final DeadlineQueue deadlines;
-    private final Exchange exchange;
-    private final List<PartitionFetch> partitions;
-    private final int minBytes;
+    private final TimerWheel timers;
+    private final BatchingDelay delay;
     private final Runnable onEnd;
-    private final List<PartitionListener> listeners = new ArrayList<>();
-    private Phase phase = Phase.LISTENING;
-    private long pacingIntervalMs;
-    private @Nullable Timer timer;
-    private long expiryMs;
+    private final TimerWheel.Entry expiryTimer;
+    private final TimerWheel.Entry delayTimer;
+    private boolean waiting;
+    private int minBytes;
     private long readableBytes;
+    private long expiryMs;
 
-    LongPoll(
-            DeadlineQueue deadlines, Exchange exchange, List<PartitionFetch> partitions, int minBytes, Runnable onEnd) {
-        this.deadlines = deadlines;
-        this.exchange = exchange;
-        this.partitions = partitions;
-        this.minBytes = minBytes;
+    /** When the first commit since the previous response has to be sent. */
+    private long dueMs;
+
+    LongPoll(BrokerContext context, Runnable onEnd) {
         this.onEnd = onEnd;
+        timers = context.timers();
+        delay = context.runtime().batchingDelay();
+        Runnable endTask = this::endWait;
+        expiryTimer = timers.createTimer(endTask);
+        delayTimer = timers.createTimer(endTask);
     }
 
-    void startWaiting(long nowMs, long maxWaitMs) {
-        Session session = exchange.getSession();
-        if (maxWaitMs <= 0
-                || minBytes <= 0
-                || session.isClosed()
-                || session.isLongPollBlockingRequests()
-                || hasFinalResult()) {
+    /** Can end inside the call. Cursors other than {@code pendingCursors} have no records. */
+    void startWait(List<FetchCursor> pendingCursors, int requestMinBytes, long nowMs, long maxWaitMs) {
+        waiting = true;
+        minBytes = requestMinBytes;
+        readableBytes = 0;
+        boolean resultFinal = maxWaitMs <= 0 || minBytes <= 0;
+        for (int index = 0; index < pendingCursors.size() && !resultFinal; index++) {
+            FetchCursor cursor = pendingCursors.get(index);
+            long sizeBytes = cursor.countReadableBytes(minBytes);
+            readableBytes += sizeBytes;
+            if (sizeBytes > 0 && cursor.isLagging()) {
+                dueMs = nowMs;
+            }
+            resultFinal = cursor.findServingLeader() == null;
+        }
+        expiryMs = nowMs + maxWaitMs;
+        expiryMs -= maxWaitMs < MIN_ROUNDED_WAIT_MS ? 0 : expiryMs % EXPIRY_STEP_MS;
+        if (resultFinal) {
+            endWait();
+        } else if (readableBytes >= minBytes) {
+            awaitDueTime(nowMs);
+        } else {
+            expiryTimer.startTimer(nowMs, expiryMs);
+        }
+    }
+
+    /** Takes constant time, and is also called between requests. */
+    void handleCommit(FetchCursor cursor, PartitionLeader leader) {
+        if (dueMs == NO_COMMIT) {
+            // Slow commits, as on a congested network, must not cancel the whole delay.
+            long delayMs = delay.getFetchDelayMs();
+            dueMs = timers.getNowMs() + delayMs - Math.min(leader.getCommitLatencyMs(), delayMs / 2);
+        }
+        if (waiting && readableBytes < minBytes) {
+            readableBytes -= cursor.getCountedBytes();
+            readableBytes += cursor.countReadableBytes(minBytes);
+            if (readableBytes >= minBytes) {
+                awaitDueTime(timers.getNowMs());
+            }
+        }
+    }
+
+    /** A consumer that was idle costs few responses, so its next one is not delayed either. */
+    void recordResponse(long recordBytes) {
+        dueMs = recordBytes > 0 && recordBytes < LARGE_RESPONSE_BYTES ? NO_COMMIT : 0;
+    }
+
+    /** Ends the wait, if any. */
+    void endWait() {
+        if (waiting) {
+            cancelWait();
             onEnd.run();
-            return;
-        }
-        expiryMs = maxWaitMs < MIN_ROUNDED_WAIT_MS
-                ? nowMs + maxWaitMs
-                : DeadlineQueue.roundDown(nowMs + maxWaitMs, EXPIRY_STEP_MS);
-        exchange.setWakeUpTask(this::endSoon);
-        ConsumerState consumer = session.getConsumerState();
-        pacingIntervalMs = consumer.getPacingIntervalMs();
-        for (PartitionFetch partition : partitions) {
-            readableBytes += partition.countReadableBytes(minBytes);
-            if (readableBytes >= minBytes) {
-                // These records were committed after the previous response, possibly right after it.
-                long endMs = computePacingEndMs(
-                        consumer.getResponseMs(), Objects.requireNonNull(partition.findServingLeader()));
-                if (endMs > nowMs) {
-                    scheduleEnd(Phase.PACING, endMs);
-                } else {
-                    run();
-                }
-                return;
-            }
-        }
-        for (PartitionFetch partition : partitions) {
-            PartitionListener listener =
-                    new PartitionListener(partition, Objects.requireNonNull(partition.findServingLeader()));
-            listener.leader.addListener(listener);
-            listeners.add(listener);
-        }
-        scheduleEnd(Phase.LISTENING, expiryMs);
-    }
-
-    /** Ends the wait. */
-    @Override
-    public void run() {
-        phase = Phase.ENDING;
-        for (PartitionListener listener : listeners) {
-            listener.leader.removeListener(listener);
-        }
-        onEnd.run();
-    }
-
-    private long computePacingEndMs(long commitMs, PartitionLeader leader) {
-        return Math.min(
-                DeadlineQueue.roundDown(
-                        commitMs - leader.getCommitLatencyMs() + pacingIntervalMs, DeadlineQueue.PACING_STEP_MS),
-                expiryMs);
-    }
-
-    private boolean hasFinalResult() {
-        for (PartitionFetch partition : partitions) {
-            if (partition.findServingLeader() == null) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Ends after the loop's current task, which may commit records of further partitions. */
-    private void endSoon() {
-        if (phase != Phase.ENDING) {
-            scheduleEnd(Phase.ENDING, DeadlineQueue.IMMEDIATELY);
         }
     }
 
-    private void scheduleEnd(Phase nextPhase, long endMs) {
-        phase = nextPhase;
-        if (timer != null) {
-            timer.cancel();
-        }
-        timer = deadlines.scheduleTask(endMs, this);
+    void cancelWait() {
+        waiting = false;
+        expiryTimer.stopTimer();
+        delayTimer.stopTimer();
     }
 
-    /** Keeps {@code readableBytes} current in constant time per commit. */
-    private final class PartitionListener implements LeaderListener {
-        private final PartitionFetch partition;
-        private final PartitionLeader leader;
-        private long countedBytes;
-
-        PartitionListener(PartitionFetch partition, PartitionLeader leader) {
-            this.partition = partition;
-            this.leader = leader;
-            countedBytes = partition.countReadableBytes(minBytes);
-        }
-
-        @Override
-        public void handleCommit(PartitionLeader committedLeader) {
-            if (phase != Phase.LISTENING) {
-                return;
-            }
-            long newBytes = partition.countReadableBytes(minBytes);
-            readableBytes += newBytes - countedBytes;
-            countedBytes = newBytes;
-            if (readableBytes >= minBytes) {
-                long nowMs = deadlines.getNowMs();
-                long endMs = computePacingEndMs(nowMs, leader);
-                scheduleEnd(Phase.PACING, endMs > nowMs ? endMs : DeadlineQueue.IMMEDIATELY);
-            }
-        }
-
-        @Override
-        public void handleInterruption(PartitionLeader interruptedLeader) {
-            endSoon();
+    private void awaitDueTime(long nowMs) {
+        long endMs = Math.min(dueMs, expiryMs);
+        if (endMs > nowMs) {
+            delayTimer.startTimer(nowMs, endMs);
+        } else {
+            endWait();
         }
     }
 }

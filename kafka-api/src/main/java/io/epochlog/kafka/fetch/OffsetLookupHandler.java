@@ -7,6 +7,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ConsumerState;
 import io.epochlog.kafka.session.DivergedPositions;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.MemoryBudget;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -209,9 +210,9 @@ public final class OffsetLookupHandler {
 
     private void findOffsetByTimestamp(
             PartitionLeader leader, long timestamp, Consumer<Errors> onError, Consumer<TimestampLookup.Found> onFound) {
-        context.diskReads().submitRead(0, release -> {
+        context.budget().diskReads().reserveBytes(MemoryBudget.MIN_DISK_READ_BYTES, reservation -> {
             Consumer<TimestampLookup> completion = lookup -> {
-                release.run();
+                reservation.releaseBytes();
                 if (!leader.isServing()) {
                     onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
                     return;

@@ -195,7 +195,7 @@ public final class MetadataHandler {
             }
             sendTopics();
             ResponseFrame response = exchange.getResponse();
-            int sizeBytes = response == null ? 0 : response.getSizeBytes();
+            int sizeBytes = response == null ? 0 : response.getMaxSizeBytes();
             responseCounter.increment();
             byteCounter.add(sizeBytes);
             return sizeBytes;

@@ -4,11 +4,11 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.Crc32C;
 
 /**
  * Checks everything about a produced batch that needs no broker state, so that every consumer can read what is accepted
@@ -22,12 +22,13 @@ final class BatchValidator {
     private static final int TRANSACTIONAL_FLAG = 0x10;
 
     private final int maxDecompressedBytes;
-    private final BufferSupplier bufferSupplier = BufferSupplier.create();
-    private final byte[] scanBuffer = new byte[RecordCursor.BUFFER_BYTES];
+    private final RecordCursor cursor;
+    private final CRC32C crc = new CRC32C();
     private long requestDecompressedBytes;
 
     BatchValidator(int maxDecompressedBytes) {
         this.maxDecompressedBytes = maxDecompressedBytes;
+        cursor = new RecordCursor(new byte[RecordCursor.BUFFER_BYTES], BufferSupplier.create(), maxDecompressedBytes);
     }
 
     /** Starts a new request, whose batches share a bound on decompression work. */
@@ -36,39 +37,41 @@ final class BatchValidator {
     }
 
     /**
-     * Validates the one batch that fills {@code batch}, a heap buffer at position 0. A wrong maximum timestamp, which some
+     * Validates the one batch between the position and the limit of {@code batch}, a heap buffer. A wrong maximum timestamp, which some
      * clients leave unset, is corrected.
      */
     void validateBatch(ByteBuffer batch) throws InvalidBatchException {
         checkFraming(batch);
-        int recordCount = batch.getInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET);
+        int recordCount = batch.getInt(batch.position() + DefaultRecordBatch.RECORDS_COUNT_OFFSET);
         checkHeader(batch, recordCount);
         long maxTimestampMs = validateRecords(batch, recordCount);
-        if (maxTimestampMs != BatchHeader.getMaxTimestampMs(batch, 0)) {
-            batch.putLong(MAX_TIMESTAMP_POSITION, maxTimestampMs);
-            batch.putInt(DefaultRecordBatch.CRC_OFFSET, computeCrc(batch));
+        if (maxTimestampMs != BatchHeader.getMaxTimestampMs(batch, batch.position())) {
+            batch.putLong(batch.position() + MAX_TIMESTAMP_POSITION, maxTimestampMs);
+            batch.putInt(batch.position() + DefaultRecordBatch.CRC_OFFSET, computeCrc(batch));
         }
     }
 
-    private static void checkFraming(ByteBuffer batch) throws InvalidBatchException {
-        if (batch.limit() > MAGIC_POSITION && batch.get(MAGIC_POSITION) != RecordBatch.MAGIC_VALUE_V2) {
+    private void checkFraming(ByteBuffer batch) throws InvalidBatchException {
+        if (batch.remaining() > MAGIC_POSITION
+                && batch.get(batch.position() + MAGIC_POSITION) != RecordBatch.MAGIC_VALUE_V2) {
             throw new InvalidBatchException(
-                    "magic=" + batch.get(MAGIC_POSITION) + " is not supported; use record format 2");
+                    "magic=" + batch.get(batch.position() + MAGIC_POSITION) + " is not supported; use record format 2");
         }
-        if (batch.limit() < BatchHeader.SIZE_BYTES) {
-            throw new InvalidBatchException("records of size=" + batch.limit() + " cannot hold a batch header");
+        if (batch.remaining() < BatchHeader.SIZE_BYTES) {
+            throw new InvalidBatchException("records of size=" + batch.remaining() + " cannot hold a batch header");
         }
-        if (BatchHeader.getBatchSize(batch, 0) != batch.limit()) {
+        if (BatchHeader.getBatchSize(batch, batch.position()) != batch.remaining()) {
             throw new InvalidBatchException("a partition takes exactly one batch, but a batch of size="
-                    + BatchHeader.getBatchSize(batch, 0) + " came in records of size=" + batch.limit());
+                    + BatchHeader.getBatchSize(batch, batch.position()) + " came in records of size="
+                    + batch.remaining());
         }
-        if (batch.getInt(DefaultRecordBatch.CRC_OFFSET) != computeCrc(batch)) {
+        if (batch.getInt(batch.position() + DefaultRecordBatch.CRC_OFFSET) != computeCrc(batch)) {
             throw new InvalidBatchException(Errors.CORRUPT_MESSAGE, "the batch does not match its CRC");
         }
     }
 
     private static void checkHeader(ByteBuffer batch, int recordCount) throws InvalidBatchException {
-        int flags = batch.getShort(ATTRIBUTES_POSITION) & 0xFFFF & ~COMPRESSION_MASK;
+        int flags = batch.getShort(batch.position() + ATTRIBUTES_POSITION) & 0xFFFF & ~COMPRESSION_MASK;
         if ((flags & TRANSACTIONAL_FLAG) != 0) {
             throw new InvalidBatchException("transactional batches are not supported; remove transactional.id");
         }
@@ -77,16 +80,18 @@ final class BatchValidator {
                     "a producer cannot set the control, log append time, delete horizon or unused flags, but flags=0x"
                             + Integer.toHexString(flags));
         }
-        if (BatchHeader.getBaseOffset(batch, 0) != 0) {
-            throw new InvalidBatchException("baseOffset=" + BatchHeader.getBaseOffset(batch, 0) + " must be 0");
+        if (BatchHeader.getBaseOffset(batch, batch.position()) != 0) {
+            throw new InvalidBatchException(
+                    "baseOffset=" + BatchHeader.getBaseOffset(batch, batch.position()) + " must be 0");
         }
-        if (recordCount <= 0 || BatchHeader.getOffsetCount(batch, 0) != recordCount) {
-            throw new InvalidBatchException("recordCount=" + recordCount
-                    + " must be positive and one above lastOffsetDelta=" + (BatchHeader.getOffsetCount(batch, 0) - 1));
+        if (recordCount <= 0 || BatchHeader.getOffsetCount(batch, batch.position()) != recordCount) {
+            throw new InvalidBatchException(
+                    "recordCount=" + recordCount + " must be positive and one above lastOffsetDelta="
+                            + (BatchHeader.getOffsetCount(batch, batch.position()) - 1));
         }
-        long producerId = BatchHeader.getProducerId(batch, 0);
-        short producerEpoch = BatchHeader.getProducerEpoch(batch, 0);
-        int firstSequence = BatchHeader.getFirstSequence(batch, 0);
+        long producerId = BatchHeader.getProducerId(batch, batch.position());
+        short producerEpoch = BatchHeader.getProducerEpoch(batch, batch.position());
+        int firstSequence = BatchHeader.getFirstSequence(batch, batch.position());
         if (producerId != BatchHeader.NO_PRODUCER_ID && (producerId < 0 || producerEpoch < 0 || firstSequence < 0)) {
             throw new InvalidBatchException("producerId=" + producerId + ", producerEpoch=" + producerEpoch
                     + " and baseSequence=" + firstSequence + " must not be negative");
@@ -100,9 +105,10 @@ final class BatchValidator {
                     Errors.REQUEST_TIMED_OUT,
                     "earlier batches of the request decompressed to more than maxBytes=" + maxDecompressedBytes);
         }
-        try (RecordCursor cursor = new RecordCursor(batch, scanBuffer, bufferSupplier, maxDecompressedBytes)) {
-            try {
-                return scanRecords(cursor, recordCount);
+        try {
+            cursor.openBatch(batch);
+            try (cursor) {
+                return scanRecords(recordCount);
             } finally {
                 requestDecompressedBytes += cursor.getDecompressedBytes();
             }
@@ -117,7 +123,7 @@ final class BatchValidator {
     }
 
     /** Requires exactly {@code recordCount} records with consecutive offset deltas. Returns their largest timestamp. */
-    private static long scanRecords(RecordCursor cursor, int recordCount) throws RecordFormatException {
+    private long scanRecords(int recordCount) throws RecordFormatException {
         long maxTimestampMs = Long.MIN_VALUE;
         for (int index = 0; index < recordCount; index++) {
             cursor.beginRecord();
@@ -134,7 +140,13 @@ final class BatchValidator {
         return maxTimestampMs;
     }
 
-    private static int computeCrc(ByteBuffer batch) {
-        return (int) Crc32C.compute(batch, ATTRIBUTES_POSITION, batch.limit() - ATTRIBUTES_POSITION);
+    @SuppressWarnings("ByteBufferBackingArray")
+    private int computeCrc(ByteBuffer batch) {
+        crc.reset();
+        crc.update(
+                batch.array(),
+                batch.arrayOffset() + batch.position() + ATTRIBUTES_POSITION,
+                batch.remaining() - ATTRIBUTES_POSITION);
+        return (int) crc.getValue();
     }
 }

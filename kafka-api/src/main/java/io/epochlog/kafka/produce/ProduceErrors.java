@@ -53,13 +53,14 @@ public final class ProduceErrors {
     }
 
     /** Returns the limit and the batch's value if {@code status} reports an exceeded limit, and otherwise null. */
-    static @Nullable String describeLimitViolation(AppendResult.Status status, Topic topic, ByteBuffer batch) {
+    static @Nullable String describeLimitViolation(
+            AppendResult.Status status, Topic topic, int sizeBytes, long maxTimestampMs) {
         return switch (status) {
             case TOO_LARGE, UNSPLITTABLE ->
-                "a batch of size=" + batch.remaining() + " exceeds max.message.bytes="
+                "a batch of size=" + sizeBytes + " exceeds max.message.bytes="
                         + topic.config().getMaxMessageBytes();
             case TIMESTAMP_AHEAD ->
-                "timestampMs=" + BatchHeader.getMaxTimestampMs(batch, 0)
+                "timestampMs=" + maxTimestampMs
                         + " is ahead of the brokers' time by more than message.timestamp.after.max.ms="
                         + topic.config().getMaxTimestampAheadMs();
             default -> null;
@@ -74,7 +75,7 @@ public final class ProduceErrors {
         }
         // With acks=0 a producer never retries, and would not learn of the refusal.
         if (responseExpected
-                && BatchHeader.getProducerId(batch, 0) == BatchHeader.NO_PRODUCER_ID
+                && BatchHeader.getProducerId(batch, batch.position()) == BatchHeader.NO_PRODUCER_ID
                 && topic.config().isIdempotenceRequired()) {
             return new ApiError(
                     Errors.POLICY_VIOLATION,

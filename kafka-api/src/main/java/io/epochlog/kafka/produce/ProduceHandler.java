@@ -1,89 +1,118 @@
 package io.epochlog.kafka.produce;
 
+import io.epochlog.kafka.codec.ProduceRequestReader;
+import io.epochlog.kafka.codec.ProduceResponseWriter;
+import io.epochlog.kafka.codec.RequestReader;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
-import io.epochlog.kafka.session.RequestDecoder;
-import io.epochlog.kafka.session.SessionRegistry;
+import io.epochlog.kafka.session.InPlaceHandler;
 import io.epochlog.runtime.Metrics;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
-/** Produce: validates batches on the network thread, and hands them to a {@link ProduceOperation}. */
-public final class ProduceHandler implements RequestDecoder {
+/** Produce: validates batches on the thread that read them, and hands them to a pooled {@link ProduceOperation}. */
+public final class ProduceHandler implements InPlaceHandler {
     private static final ApiError TRANSACTIONS_UNSUPPORTED =
             new ApiError(Errors.INVALID_RECORD, "transactions are not supported; remove transactional.id");
+    private static final int MAX_IDLE_OPERATIONS = 2048;
 
     private final BrokerContext context;
-    private final SessionRegistry sessions;
+    private final TopicCache topics;
     private final Metrics.Counter batchCounter;
-    private final Metrics.Histogram latency;
+    private final ProduceRequestReader stateReader = new ProduceRequestReader();
+    private final BatchValidator stateValidator;
+    private final ProduceResponseWriter writer = new ProduceResponseWriter();
+    private final ArrayDeque<ProduceOperation> idleOperations = new ArrayDeque<>();
+
     /** Grows to one validator per network thread. */
     private final Queue<BatchValidator> idleValidators = new ConcurrentLinkedQueue<>();
 
-    public ProduceHandler(BrokerContext context, SessionRegistry sessions) {
+    public ProduceHandler(BrokerContext context) {
         this.context = context;
-        this.sessions = sessions;
-        Metrics metrics = context.runtime().metrics();
-        batchCounter = metrics.createCounter("kafka_produce_batches_total", "Batches received from producers");
-        latency = metrics.createHistogram(
-                "kafka_produce_seconds", "Time from the start of a Produce request to its result");
+        topics = new TopicCache(context);
+        stateValidator = new BatchValidator(context.settings().maxDecompressedBytes());
+        batchCounter = context.runtime()
+                .metrics()
+                .createCounter("kafka_produce_batches_total", "Batches received from producers");
     }
 
     @Override
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
-        ProduceRequestData request = new ProduceRequestData(new ByteBufferAccessor(body), header.requestApiVersion());
-        ProduceOperation operation = new ProduceOperation(context, request.acks() != 0);
-        ApiError requestError = findRequestError(request);
+        ProduceRequestReader reader = new ProduceRequestReader();
+        reader.openRequest(body.duplicate(), header.requestApiVersion());
+        reader.skipToEnd();
+        reader.rewindTopics();
         BatchValidator validator = idleValidators.poll();
         if (validator == null) {
             validator = new BatchValidator(context.settings().maxDecompressedBytes());
         }
+        Map<Integer, ApiError> errorsByBatchIndex = validateBatches(reader, validator);
+        idleValidators.add(validator);
+        return exchange -> {
+            stateReader.openRequest(body, exchange.getVersion());
+            startOperation(exchange, errorsByBatchIndex);
+        };
+    }
+
+    @Override
+    public RequestReader getReader() {
+        return stateReader;
+    }
+
+    @Override
+    public boolean validateRequest() {
+        return validateBatches(stateReader, stateValidator).isEmpty();
+    }
+
+    @Override
+    public void startRequest(Exchange exchange) {
+        startOperation(exchange, Map.of());
+    }
+
+    private void startOperation(Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex) {
+        ProduceOperation operation = idleOperations.isEmpty()
+                ? new ProduceOperation(context, topics, writer, this::recycleOperation)
+                : idleOperations.removeLast();
+        batchCounter.add(operation.appendBatches(exchange, stateReader, errorsByBatchIndex));
+    }
+
+    private void recycleOperation(ProduceOperation operation) {
+        if (idleOperations.size() < MAX_IDLE_OPERATIONS) {
+            idleOperations.addLast(operation);
+        }
+    }
+
+    /** Returns the errors by the batch's index within the request. */
+    private static Map<Integer, ApiError> validateBatches(ProduceRequestReader reader, BatchValidator validator) {
+        ApiError requestError = findRequestError(reader);
+        Map<Integer, ApiError> errors = null;
         validator.beginRequest();
-        for (TopicProduceData topic : request.topicData()) {
-            TopicProduceResponse topicResponse = operation.addTopic(topic.name(), topic.topicId());
-            for (PartitionProduceData partition : topic.partitionData()) {
-                ByteBuffer batch = partition.records() instanceof MemoryRecords records
-                        ? records.buffer().slice()
-                        : ByteBuffer.allocate(0);
-                operation.addBatch(
-                        topicResponse,
-                        partition.index(),
-                        batch,
-                        requestError != null ? requestError : findBatchError(validator, batch));
+        for (int batchIndex = 0; reader.readNextTopic(); ) {
+            for (; reader.readNextPartition(); batchIndex++) {
+                ApiError error = requestError != null ? requestError : findBatchError(validator, reader.selectBatch());
+                if (error != null) {
+                    errors = errors == null ? new HashMap<>() : errors;
+                    errors.put(batchIndex, error);
+                }
             }
         }
-        idleValidators.add(validator);
-        return exchange -> startOperation(exchange, operation);
+        return errors == null ? Map.of() : errors;
     }
 
-    private void startOperation(Exchange exchange, ProduceOperation operation) {
-        long startNanos = context.getLoop().getMonotonicNanos();
-        batchCounter.add(operation.getBatchCount());
-        exchange.getSession().markAsProducer();
-        sessions.addProduceBytes(exchange.getSizeBytes());
-        operation.appendBatches(exchange, () -> {
-            sessions.addProduceBytes(-exchange.getSizeBytes());
-            latency.recordNanos(context.getLoop().getMonotonicNanos() - startNanos);
-        });
-    }
-
-    private static @Nullable ApiError findRequestError(ProduceRequestData request) {
-        if (request.acks() < -1 || request.acks() > 1) {
-            return new ApiError(Errors.INVALID_REQUIRED_ACKS, "acks=" + request.acks() + " must be -1, 0 or 1");
+    private static @Nullable ApiError findRequestError(ProduceRequestReader request) {
+        if (request.getAcks() < -1 || request.getAcks() > 1) {
+            return new ApiError(Errors.INVALID_REQUIRED_ACKS, "acks=" + request.getAcks() + " must be -1, 0 or 1");
         }
-        return request.transactionalId() == null ? null : TRANSACTIONS_UNSUPPORTED;
+        return request.isTransactional() ? TRANSACTIONS_UNSUPPORTED : null;
     }
 
     private static @Nullable ApiError findBatchError(BatchValidator validator, ByteBuffer batch) {

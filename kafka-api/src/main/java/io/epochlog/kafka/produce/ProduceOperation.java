@@ -1,193 +1,120 @@
 package io.epochlog.kafka.produce;
 
+import io.epochlog.kafka.codec.CurrentLeader;
+import io.epochlog.kafka.codec.ProduceRequestReader;
+import io.epochlog.kafka.codec.ProduceResponseWriter;
+import io.epochlog.kafka.codec.ProduceResult;
+import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.common.ApiError;
-import io.epochlog.kafka.common.CompletionBarrier;
-import io.epochlog.kafka.common.KafkaIds;
-import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.common.LegacyErrors;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
-import io.epochlog.metadata.MetadataImage;
+import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.Topic;
+import io.epochlog.replication.AppendCallback;
 import io.epochlog.replication.AppendResult;
 import io.epochlog.replication.PartitionLeader;
-import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.Uuid;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Produce request, which is answered once every batch is committed or has failed (R5), whatever its {@code acks}. Built
- * on a network thread, then confined to the state thread.
+ * One Produce request, which is answered once every batch is committed or has failed (R5), whatever its {@code acks}. It
+ * keeps no reference to the request's bytes, and is reused once its response is written. Confined to the state thread.
  */
-final class ProduceOperation {
-    private static final short FIRST_VERSION_WITH_HINTS = 10;
+final class ProduceOperation implements ResponseFrame {
+    /** An operation with more batches is not reused, which bounds the memory of the pool. */
+    private static final int MAX_REUSED_BATCHES = 64;
 
     private final BrokerContext context;
-    private final boolean responseExpected;
-    private final ProduceResponseData response = new ProduceResponseData();
-    private final List<Batch> batches = new ArrayList<>();
+    private final TopicCache topics;
+    private final ProduceResponseWriter writer;
+    private final Consumer<ProduceOperation> recycler;
+
+    /** {@code results} is the prefix of {@code appends} that the current request uses. */
+    private final List<BatchAppend> appends = new ArrayList<>(2);
+
+    private final List<ProduceResult> results = new ArrayList<>(2);
+    private @Nullable Exchange currentExchange;
+
+    /** The batches without a result, plus one while the request is being read. */
+    private int openPartCount;
+
+    private boolean responseExpected;
     private boolean failed;
 
-    private record Batch(
-            TopicProduceResponse topicResponse,
-            PartitionProduceResponse result,
-            ByteBuffer bytes,
-            @Nullable ApiError validationError) {}
-
-    ProduceOperation(BrokerContext context, boolean responseExpected) {
+    ProduceOperation(
+            BrokerContext context,
+            TopicCache topics,
+            ProduceResponseWriter writer,
+            Consumer<ProduceOperation> recycler) {
         this.context = context;
-        this.responseExpected = responseExpected;
+        this.topics = topics;
+        this.writer = writer;
+        this.recycler = recycler;
     }
 
-    TopicProduceResponse addTopic(String name, Uuid topicId) {
-        TopicProduceResponse topicResponse =
-                new TopicProduceResponse().setName(name).setTopicId(topicId);
-        response.responses().add(topicResponse);
-        return topicResponse;
-    }
-
-    void addBatch(
-            TopicProduceResponse topicResponse,
-            int partitionIndex,
-            ByteBuffer bytes,
-            @Nullable ApiError validationError) {
-        // Some clients read an error with offset 0 as a success.
-        PartitionProduceResponse result =
-                new PartitionProduceResponse().setIndex(partitionIndex).setBaseOffset(-1);
-        topicResponse.partitionResponses().add(result);
-        batches.add(new Batch(topicResponse, result, bytes, validationError));
-    }
-
-    int getBatchCount() {
-        return batches.size();
-    }
-
-    void appendBatches(Exchange exchange, Runnable onCompletion) {
-        CompletionBarrier barrier = new CompletionBarrier(() -> {
-            onCompletion.run();
-            completeExchange(exchange);
-        });
-        MetadataImage image = context.getImage();
-        for (Batch batch : batches) {
-            Topic topic = KafkaIds.findTopic(
-                    image, batch.topicResponse().name(), batch.topicResponse().topicId());
-            ApiError refusal = batch.validationError() != null || topic == null
-                    ? batch.validationError()
-                    : ProduceErrors.findPolicyError(topic, batch.bytes(), responseExpected);
-            if (refusal != null) {
-                logRefusal(exchange, batch, refusal);
-                setError(batch, refusal);
-                if (refusal.error().exception() instanceof RetriableException) {
-                    // The leader has not seen this batch, and must not skip it when its successors are repeated.
-                    exchange.getSession().renewConnectionId();
+    /** Passes each batch without a validation error to its leader. Returns the number of batches. */
+    int appendBatches(Exchange exchange, ProduceRequestReader request, Map<Integer, ApiError> errorsByBatchIndex) {
+        currentExchange = exchange;
+        responseExpected = request.getAcks() != 0;
+        failed = false;
+        openPartCount = 1;
+        exchange.getSession().addProduceBytes(exchange.getSizeBytes());
+        while (request.readNextTopic()) {
+            TopicCache.Entry entry = topics.findEntry(request);
+            TopicKey topicKey = entry == null ? request.getTopicKey() : entry.key();
+            while (request.readNextPartition()) {
+                ApiError validationError = errorsByBatchIndex.isEmpty() ? null : errorsByBatchIndex.get(results.size());
+                if (appends.size() == results.size()) {
+                    appends.add(new BatchAppend());
                 }
-            } else if (topic == null) {
-                boolean deleted = image.isTopicDeleted(
-                        KafkaIds.toUuid(batch.topicResponse().topicId()));
-                setError(batch, deleted ? ProduceErrors.DELETED_TOPIC : ProduceErrors.UNKNOWN_PARTITION);
-            } else {
-                appendBatch(exchange, topic, batch, barrier);
+                BatchAppend append = appends.get(results.size());
+                results.add(append);
+                append.resetResult(topicKey, request.getPartitionIndex());
+                append.submitBatch(entry, request.selectBatch(), validationError);
             }
         }
-        barrier.completePart();
+        int batchCount = results.size();
+        completePart();
+        return batchCount;
     }
 
-    private void appendBatch(Exchange exchange, Topic topic, Batch batch, CompletionBarrier barrier) {
-        int partitionIndex = batch.result().index();
-        PartitionLeader leader = context.leaders().findServingLeader(topic, partitionIndex, LeaderResolver.NO_EPOCH);
-        if (leader == null) {
-            boolean known =
-                    partitionIndex >= 0 && partitionIndex < topic.partitions().size();
-            setError(batch, known ? ProduceErrors.NOT_LEADER : ProduceErrors.UNKNOWN_PARTITION);
-            addLeaderHint(exchange, topic, batch.result());
+    @Override
+    public int getMaxSizeBytes() {
+        return writer.computeMaxSizeBytes(results);
+    }
+
+    @Override
+    public void writeTo(ByteBuffer target) {
+        writer.writeResponse(
+                target, getExchange().getCorrelationId(), getExchange().getVersion(), results);
+        recycleOperation();
+    }
+
+    private Exchange getExchange() {
+        return Objects.requireNonNull(currentExchange);
+    }
+
+    private void completePart() {
+        if (--openPartCount > 0) {
             return;
         }
-        barrier.addPart();
-        leader.appendFromClient(batch.bytes(), exchange.getSession().getConnectionId(), appendResult -> {
-            if (appendResult.sequenceReused()) {
-                logSequenceReuse(exchange, topic, batch);
-            }
-            String limitViolation = ProduceErrors.describeLimitViolation(appendResult.status(), topic, batch.bytes());
-            ApiError error = ProduceErrors.convertStatus(appendResult.status());
-            if (error == null) {
-                batch.result()
-                        .setBaseOffset(appendResult.baseOffset())
-                        .setLogStartOffset(leader.getLog().getLogStartOffset());
-            } else if (limitViolation != null) {
-                ApiError refusal = new ApiError(error.error(), limitViolation);
-                logRefusal(exchange, batch, refusal);
-                setError(batch, refusal);
-            } else {
-                setError(batch, error);
-                batch.result().setErrorCode(LegacyErrors.adaptProduceCode(error.getCode(), exchange.getVersion()));
-            }
-            if (appendResult.status() == AppendResult.Status.NOT_LEADER) {
-                addLeaderHint(exchange, topic, batch.result());
-            }
-            barrier.completePart();
-        });
-    }
-
-    private void setError(Batch batch, ApiError error) {
-        failed = true;
-        batch.result().setErrorCode(error.getCode()).setErrorMessage(error.message());
-    }
-
-    private void logRefusal(Exchange exchange, Batch batch, ApiError refusal) {
-        context.refusals()
-                .recordRefusal(
-                        refusal.error() == Errors.POLICY_VIOLATION
-                                ? RefusalLog.Kind.MISSING_IDEMPOTENCE
-                                : RefusalLog.Kind.INVALID_BATCH,
-                        () -> "refused a batch for partition=" + batch.result().index() + " from "
-                                + exchange.describeClient() + ": " + refusal.message());
-    }
-
-    private void logSequenceReuse(Exchange exchange, Topic topic, Batch batch) {
-        context.refusals()
-                .recordRefusal(
-                        RefusalLog.Kind.SEQUENCE_REUSE,
-                        () -> "upgrade this producer's library (sarama to 1.62.0 or later): it reused sequence="
-                                + BatchHeader.getFirstSequence(batch.bytes(), 0)
-                                + " for other records, and equal ones would be lost"
-                                + " as a retry; producerId=" + BatchHeader.getProducerId(batch.bytes(), 0) + " topic="
-                                + topic.name()
-                                + " partition=" + batch.result().index() + " " + exchange.describeClient());
-    }
-
-    private void addLeaderHint(Exchange exchange, Topic topic, PartitionProduceResponse result) {
-        LeaderResolver.LeaderHint hint = context.leaders().findHint(topic, result.index());
-        if (hint == null || exchange.getVersion() < FIRST_VERSION_WITH_HINTS) {
-            return;
-        }
-        result.currentLeader().setLeaderId(hint.getBrokerId()).setLeaderEpoch(hint.epoch());
-        if (response.nodeEndpoints().find(hint.getBrokerId()) == null) {
-            Endpoint endpoint = hint.broker().profile().kafkaEndpoint();
-            response.nodeEndpoints()
-                    .add(new ProduceResponseData.NodeEndpoint()
-                            .setNodeId(hint.getBrokerId())
-                            .setHost(endpoint.host())
-                            .setPort(endpoint.port())
-                            .setRack(KafkaIds.findRack(hint.broker())));
-        }
-    }
-
-    private void completeExchange(Exchange exchange) {
+        Exchange exchange = getExchange();
+        exchange.getSession().addProduceBytes(-exchange.getSizeBytes());
         if (responseExpected) {
             if (!failed) {
                 exchange.allowDelay();
             }
-            exchange.sendResponse(response);
+            exchange.sendFrame(this);
             return;
         }
         if (failed) {
@@ -195,5 +122,136 @@ final class ProduceOperation {
             exchange.getSession().closeConnection();
         }
         exchange.completeWithoutResponse();
+        recycleOperation();
+    }
+
+    /** A failed operation is not reused, so the error fields of a result never need a reset. */
+    private void recycleOperation() {
+        currentExchange = null;
+        results.clear();
+        if (appends.size() <= MAX_REUSED_BATCHES && !failed) {
+            recycler.accept(this);
+        }
+    }
+
+    /** One batch of the request, with the header fields that a log line about it needs. */
+    private final class BatchAppend extends ProduceResult implements AppendCallback {
+        private @Nullable Topic topic;
+        private @Nullable PartitionLeader leader;
+        private int sizeBytes;
+        private long maxTimestampMs;
+        private long producerId;
+        private int firstSequence;
+
+        void resetResult(TopicKey key, int index) {
+            topicKey = key;
+            partitionIndex = index;
+            // Some clients read an error with offset 0 as a success.
+            baseOffset = -1;
+            logStartOffset = -1;
+        }
+
+        void submitBatch(TopicCache.@Nullable Entry entry, ByteBuffer batch, @Nullable ApiError validationError) {
+            ApiError refusal = validationError != null || entry == null
+                    ? validationError
+                    : ProduceErrors.findPolicyError(entry.topic(), batch, responseExpected);
+            if (refusal != null) {
+                refuseBatch(refusal);
+                if (refusal.error().exception() instanceof RetriableException) {
+                    // The leader has not seen this batch, and must not skip it when its successors are repeated.
+                    getExchange().getSession().renewConnectionId();
+                }
+            } else if (entry == null) {
+                boolean deleted = context.getImage().isTopicDeleted(topicKey.getId());
+                setError(deleted ? ProduceErrors.DELETED_TOPIC : ProduceErrors.UNKNOWN_PARTITION);
+            } else {
+                appendBatch(entry, batch);
+            }
+        }
+
+        private void appendBatch(TopicCache.Entry entry, ByteBuffer batch) {
+            PartitionLeader servingLeader = topics.findServingLeader(entry, partitionIndex);
+            if (servingLeader == null) {
+                boolean known = partitionIndex >= 0
+                        && partitionIndex < entry.topic().partitions().size();
+                setError(known ? ProduceErrors.NOT_LEADER : ProduceErrors.UNKNOWN_PARTITION);
+                addLeaderHint(entry.topic());
+                return;
+            }
+            topic = entry.topic();
+            leader = servingLeader;
+            sizeBytes = batch.remaining();
+            maxTimestampMs = BatchHeader.getMaxTimestampMs(batch, batch.position());
+            producerId = BatchHeader.getProducerId(batch, batch.position());
+            firstSequence = BatchHeader.getFirstSequence(batch, batch.position());
+            openPartCount++;
+            servingLeader.appendInPlace(batch, getExchange().getSession().getConnectionId(), this);
+        }
+
+        @Override
+        public void handleResult(AppendResult.Status status, long resultOffset, boolean sequenceReused) {
+            if (sequenceReused) {
+                logSequenceReuse(Objects.requireNonNull(topic).name());
+            }
+            if (status == AppendResult.Status.COMMITTED) {
+                baseOffset = resultOffset;
+                logStartOffset = Objects.requireNonNull(leader).getLog().getLogStartOffset();
+            } else {
+                handleFailure(status, Objects.requireNonNull(topic));
+            }
+            // An idle operation must not keep a deleted topic in memory.
+            topic = null;
+            leader = null;
+            completePart();
+        }
+
+        private void handleFailure(AppendResult.Status status, Topic appendedTopic) {
+            ApiError error = Objects.requireNonNull(ProduceErrors.convertStatus(status));
+            String limitViolation =
+                    ProduceErrors.describeLimitViolation(status, appendedTopic, sizeBytes, maxTimestampMs);
+            if (limitViolation != null) {
+                refuseBatch(new ApiError(error.error(), limitViolation));
+            } else {
+                setError(error);
+                errorCode =
+                        LegacyErrors.adaptProduceCode(errorCode, getExchange().getVersion());
+            }
+            if (status == AppendResult.Status.NOT_LEADER) {
+                addLeaderHint(appendedTopic);
+            }
+        }
+
+        private void setError(ApiError error) {
+            failed = true;
+            errorCode = error.getCode();
+            errorMessage = error.message();
+        }
+
+        private void refuseBatch(ApiError refusal) {
+            setError(refusal);
+            context.refusals()
+                    .recordRefusal(
+                            refusal.error() == Errors.POLICY_VIOLATION
+                                    ? RefusalLog.Kind.MISSING_IDEMPOTENCE
+                                    : RefusalLog.Kind.INVALID_BATCH,
+                            () -> "refused a batch for partition=" + partitionIndex + " from "
+                                    + getExchange().describeClient() + ": " + refusal.message());
+        }
+
+        private void logSequenceReuse(String topicName) {
+            context.refusals()
+                    .recordRefusal(
+                            RefusalLog.Kind.SEQUENCE_REUSE,
+                            () -> "upgrade this producer's library (sarama to 1.62.0 or later): it reused sequence="
+                                    + firstSequence
+                                    + " for other records, and equal ones would be lost"
+                                    + " as a retry; producerId=" + producerId + " topic=" + topicName
+                                    + " partition=" + partitionIndex + " "
+                                    + getExchange().describeClient());
+        }
+
+        private void addLeaderHint(Topic hintedTopic) {
+            currentLeader = CurrentLeader.convertHint(context.leaders().findHint(hintedTopic, partitionIndex));
+        }
     }
 }

@@ -5,12 +5,15 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.sasl.SecuritySettings;
+import io.epochlog.kafka.session.Authentication;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.kafka.session.Session;
+import io.epochlog.kafka.session.TopicGrants;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.SecurityImage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in front of every decoder while authentication is required. Runs on network threads, against the image that the
@@ -56,6 +60,30 @@ public final class AccessGate {
                         context.getImage().getSecurity(),
                         principal,
                         session.getClientAddress().getHostAddress());
+    }
+
+    /** Returns null unless the client is authenticated as an existing user. Called on the state thread. */
+    public @Nullable TopicGrants findGrants(Session session) {
+        Authentication authentication = session.getAuthentication();
+        if (authentication.isRawTokenExpected() || authentication.isUserDeleted()) {
+            return null;
+        }
+        TopicGrants grants = authentication.findGrants();
+        if (grants == null || !grants.isCurrent()) {
+            String principal = authentication.findPrincipal();
+            if (principal == null) {
+                return null;
+            }
+            grants = new CachedTopicGrants(
+                    context,
+                    this,
+                    new Permissions(
+                            context.getImage().getSecurity(),
+                            principal,
+                            session.getClientAddress().getHostAddress()));
+            authentication.setGrants(grants);
+        }
+        return grants;
     }
 
     /** Returns the task that handles what the client may do of the request, and refuses the rest. */
@@ -151,24 +179,23 @@ public final class AccessGate {
             Predicate<MetadataImage> recheck,
             Consumer<Exchange> handler) {
         return exchange -> {
-            if (closeIfRevoked(exchange, checkedImage, recheck)) {
+            if (closeIfRevoked(exchange, checkedImage.getSecurity(), recheck)) {
                 return;
             }
             if (header.requestApiKey() == ApiKeys.FETCH.id) {
-                exchange.addResponseEditor(_ -> closeIfRevoked(exchange, checkedImage, recheck));
+                exchange.setResponseGuard(_ -> closeIfRevoked(exchange, checkedImage.getSecurity(), recheck));
             }
             handler.accept(exchange);
         };
     }
 
-    private boolean closeIfRevoked(Exchange exchange, MetadataImage checkedImage, Predicate<MetadataImage> recheck) {
+    boolean closeIfRevoked(Exchange exchange, SecurityImage checkedSecurity, Predicate<MetadataImage> recheck) {
         MetadataImage image = context.getImage();
-        if (image.getSecurity().equals(checkedImage.getSecurity())
+        if (image.getSecurity().equals(checkedSecurity)
                 || (!exchange.getSession().getAuthentication().isUserDeleted() && recheck.test(image))) {
             return false;
         }
-        // Closing would otherwise end the long poll, which is already completing.
-        exchange.setWakeUpTask(null);
+
         createRejection("its access was revoked while a request waited").accept(exchange);
         return true;
     }

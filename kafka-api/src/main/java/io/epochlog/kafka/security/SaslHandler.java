@@ -161,7 +161,7 @@ public final class SaslHandler {
 
     private record TokenFrame(ByteBuffer token) implements ResponseFrame {
         @Override
-        public int getSizeBytes() {
+        public int getMaxSizeBytes() {
             return Integer.BYTES + token.remaining();
         }
 

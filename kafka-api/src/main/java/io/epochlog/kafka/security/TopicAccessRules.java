@@ -96,7 +96,11 @@ final class TopicAccessRules {
                                                 FetchResponse.partitionResponse(partition.partition(), error.error()))
                                         .toList())));
         if (check.isRequestChanged()) {
-            request.setMaxWaitMs(0);
+            // A session would lack the removed partitions, so none is opened or continued.
+            request.setMaxWaitMs(0).setSessionId(0);
+            if (request.sessionEpoch() == 0) {
+                request.setSessionEpoch(-1);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ public final class Authentication {
     private volatile UserAccounts.@Nullable Account saslAccount;
     private volatile boolean rawTokenExpected;
     private @Nullable SaslDialog dialog;
+    private @Nullable TopicGrants grants;
 
     Authentication(ClientConnection connection) {
         this.connection = connection;
@@ -39,6 +40,14 @@ public final class Authentication {
         return rawTokenExpected;
     }
 
+    public @Nullable TopicGrants findGrants() {
+        return grants;
+    }
+
+    public void setGrants(TopicGrants newGrants) {
+        grants = newGrants;
+    }
+
     public @Nullable SaslDialog findDialog() {
         return dialog;
     }
@@ -52,5 +61,6 @@ public final class Authentication {
         dialog = null;
         rawTokenExpected = false;
         saslAccount = account;
+        grants = null;
     }
 }

@@ -2,10 +2,9 @@ package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
-import io.epochlog.kafka.common.DeadlineQueue;
-import io.epochlog.kafka.common.DiskReadLimiter;
 import io.epochlog.kafka.common.ImageRefresher;
 import io.epochlog.kafka.common.LeaderResolver;
+import io.epochlog.kafka.common.TimerWheel;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
@@ -23,10 +22,10 @@ public record BrokerContext(
         LogStore store,
         ImageRefresher refresher,
         LeaderResolver leaders,
-        DiskReadLimiter diskReads,
+        MemoryBudget budget,
         RefusalLog refusals,
         RequestLatencies latencies,
-        DeadlineQueue deadlines) {
+        TimerWheel timers) {
     private static final long MAX_CONTROLLER_TIMEOUT_MS = 120_000;
 
     public EventLoop getLoop() {

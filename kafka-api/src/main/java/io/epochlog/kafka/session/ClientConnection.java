@@ -12,19 +12,17 @@ public interface ClientConnection {
         return null;
     }
 
-    /** Queues a response. Responses that are queued during one task of the state thread share a socket write. */
+    /** Serializes {@code response} inside the call. */
     void send(ResponseFrame response);
 
-    /** Returns how long the latest Fetch request waited for the transport's thread, which shows whether that is saturated. */
-    default long getFetchQueueDelayNanos() {
-        return 0;
-    }
+    /** Passes the responses since the last call to the socket, in one write. */
+    default void flushResponses() {}
 
     /**
-     * Returns whether the responses of all connections that wait to be serialized are so large that no further large one
-     * should be built. The backlog clears whether or not clients read.
+     * Returns whether the thread that writes to the socket is behind. If so, {@code retryTask} runs on the state thread
+     * once it has caught up, which does not depend on any client.
      */
-    default boolean isTransportBacklogged() {
+    default boolean deferIfTransportIsBehind(Runnable retryTask) {
         return false;
     }
 

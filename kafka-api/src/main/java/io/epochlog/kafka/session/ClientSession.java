@@ -12,19 +12,30 @@ public interface ClientSession {
      */
     Runnable decodeRequest(ByteBuffer frame);
 
+    /**
+     * Handles a request on the state thread without keeping a reference to {@code frame}, a heap buffer. Returns false,
+     * with no effect, unless it is a valid Produce or Fetch request that can start now.
+     */
+    default boolean tryHandleInPlace(ByteBuffer frame) {
+        return false;
+    }
+
     /** Returns false while the client still has to authenticate. Any thread may call this. */
     default boolean isAuthenticated() {
         return true;
     }
 
-    /** Called on the state thread when the client stops or resumes taking responses; none is built meanwhile. */
-    void handleWritabilityChange(boolean writable);
+    /** Called on the state thread with the size of the responses that wait for the client to read, when that changes. */
+    void handleUnsentBytes(long sizeBytes);
 
     /** Called once on the state thread, after the last request task. */
     void handleClose();
 
-    /** Returns whether a large request may be read, in addition to {@code reservedBytes} of others. Thread-safe. */
-    default boolean hasRoomForLargeRequest(long reservedBytes) {
-        return true;
+    /**
+     * Runs {@code onAdmitted} once the broker has memory for the next request, which has {@code sizeBytes} and is mostly
+     * unread. Called on the state thread, after the tasks of all earlier requests.
+     */
+    default void admitLargeRequest(int sizeBytes, Runnable onAdmitted) {
+        onAdmitted.run();
     }
 }

@@ -1,29 +1,16 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.metadata.PartitionId;
 import org.jspecify.annotations.Nullable;
 
 /** What one connection's Fetch requests need to know of its earlier requests. Confined to the state thread. */
 public final class ConsumerState {
     private final DivergedPositions divergedPositions = new DivergedPositions();
-    private long responseMs;
-    private long pacingIntervalMs;
     private long positionLookupMs = Long.MIN_VALUE;
-    private @Nullable PartitionId resumePartition;
+    private @Nullable FetchState fetchState;
 
-    /** Returns when the last Fetch response was sent. */
-    public long getResponseMs() {
-        return responseMs;
-    }
-
-    /** Returns how long after its arrival a record may wait for others to share the next response. */
-    public long getPacingIntervalMs() {
-        return pacingIntervalMs;
-    }
-
-    public void recordResponse(long timeMs, long nextPacingIntervalMs) {
-        responseMs = timeMs;
-        pacingIntervalMs = nextPacingIntervalMs;
+    /** What the Fetch handler keeps between the requests of a connection. */
+    public interface FetchState {
+        void handleClose();
     }
 
     /** Returns when a ListOffsets or OffsetForLeaderEpoch request last ended. */
@@ -35,16 +22,23 @@ public final class ConsumerState {
         positionLookupMs = timeMs;
     }
 
-    /** Returns the first partition that the last response had no space for, where the next one starts reading. */
-    public @Nullable PartitionId getResumePartition() {
-        return resumePartition;
+    /** Returns null before the first Fetch request. */
+    public @Nullable FetchState getFetchState() {
+        return fetchState;
     }
 
-    public void setResumePartition(@Nullable PartitionId partitionId) {
-        resumePartition = partitionId;
+    public void setFetchState(FetchState state) {
+        fetchState = state;
     }
 
     public DivergedPositions getDivergedPositions() {
         return divergedPositions;
+    }
+
+    void handleClose() {
+        if (fetchState != null) {
+            fetchState.handleClose();
+            fetchState = null;
+        }
     }
 }

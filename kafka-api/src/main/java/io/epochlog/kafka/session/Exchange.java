@@ -1,9 +1,12 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.codec.RequestHeaderReader;
 import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -12,29 +15,55 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request and its response. Created on a network thread, then confined to the state thread. Its handler completes it
- * exactly once, also if the connection has closed meanwhile.
+ * at most once, also if the connection has closed meanwhile. Those of Produce and Fetch can then be reused.
  */
 public final class Exchange implements Runnable {
-    private final Session session;
-    private final RequestHeaderData header;
-    private final int sizeBytes;
-    private final StartMode startMode;
+    private Session session;
+    private short apiKey;
+    private short version;
+    private int correlationId;
+    private @Nullable String clientId;
+    private int sizeBytes;
+    private StartMode startMode = StartMode.PIPELINED;
     private @Nullable Consumer<Exchange> handler;
     private @Nullable Runnable wakeUpTask;
+    private @Nullable Runnable responseBuilder;
+    private @Nullable Consumer<Exchange> responseGuard;
     private @Nullable Consumer<ApiMessage> responseEditor;
     private @Nullable ResponseFrame response;
-    private Metrics.@Nullable Histogram latency;
+    private MemoryAccount.@Nullable Reservation reservation;
     private long startNanos;
     private boolean completed;
     private boolean delayable;
+    private boolean pooled;
 
     public Exchange(
             Session session, RequestHeaderData header, int sizeBytes, StartMode startMode, Consumer<Exchange> handler) {
         this.session = session;
-        this.header = header;
         this.sizeBytes = sizeBytes;
         this.startMode = startMode;
         this.handler = handler;
+        apiKey = header.requestApiKey();
+        version = header.requestApiVersion();
+        correlationId = header.correlationId();
+        clientId = header.clientId();
+    }
+
+    /** Creates an exchange that returns to the pool of the {@link SessionRegistry} after each response. */
+    Exchange(Session session) {
+        this.session = session;
+        pooled = true;
+    }
+
+    /** Prepares a pooled exchange for its next request. */
+    void assignRequest(Session newSession, RequestHeaderReader header) {
+        session = newSession;
+        apiKey = header.getApiKey();
+        version = header.getVersion();
+        correlationId = header.getCorrelationId();
+        sizeBytes = header.getRequestBytes();
+        completed = false;
+        delayable = false;
     }
 
     /** Hands the request to its session, as the task that {@link ClientSession#decodeRequest} returns. */
@@ -48,7 +77,28 @@ public final class Exchange implements Runnable {
     }
 
     public short getVersion() {
-        return header.requestApiVersion();
+        return version;
+    }
+
+    public int getCorrelationId() {
+        return correlationId;
+    }
+
+    @Nullable
+    String getClientId() {
+        return clientId;
+    }
+
+    long getStartMs() {
+        return TimeUnit.NANOSECONDS.toMillis(startNanos);
+    }
+
+    boolean isPooled() {
+        return pooled;
+    }
+
+    boolean isProduce() {
+        return apiKey == ApiKeys.PRODUCE.id;
     }
 
     public int getSizeBytes() {
@@ -60,14 +110,14 @@ public final class Exchange implements Runnable {
     }
 
     boolean isFetch() {
-        return header.requestApiKey() == ApiKeys.FETCH.id;
+        return apiKey == ApiKeys.FETCH.id;
     }
 
     boolean isDelayable() {
         return delayable;
     }
 
-    /** Lets the response wait for later ones of the connection, as {@link AcknowledgementDelay} decides. */
+    /** Lets the response wait for later ones of the connection, as {@link AcknowledgementTimer} decides. */
     public void allowDelay() {
         delayable = true;
     }
@@ -80,18 +130,71 @@ public final class Exchange implements Runnable {
         return response;
     }
 
+    @Nullable
+    ResponseFrame takeResponse() {
+        ResponseFrame frame = response;
+        response = null;
+        return frame;
+    }
+
     /** Describes the sender for a log line. */
     public String describeClient() {
-        return "client.id=" + header.clientId() + " at "
+        return "client.id=" + (pooled ? session.getClientId() : clientId) + " at "
                 + session.getClientAddress().getHostAddress();
     }
 
     void startHandler() {
         Consumer<Exchange> startedHandler = Objects.requireNonNull(handler);
         handler = null;
-        latency = session.getContext().latencies().findHistogram(header.requestApiKey());
-        startNanos = latency == null ? 0 : session.getContext().getLoop().getMonotonicNanos();
+        recordStart();
         startedHandler.accept(this);
+    }
+
+    void recordStart() {
+        startNanos = session.getContext().getLoop().getMonotonicNanos();
+    }
+
+    /** Has {@code requestReservation} released on completion. */
+    void holdReservation(MemoryAccount.Reservation requestReservation) {
+        reservation = requestReservation;
+    }
+
+    /**
+     * Queues the connection for a response, and runs {@code builder} when it is dequeued. The builder completes the
+     * exchange, whose frame is then serialized at once, or defers it again later. For {@link StartMode#SERIAL} requests.
+     */
+    public void deferResponse(Runnable builder) {
+        responseBuilder = builder;
+        session.enqueueResponses();
+    }
+
+    /** Sets what runs before a deferred response is built, and can prevent it by closing the connection. */
+    public void setResponseGuard(Consumer<Exchange> guard) {
+        responseGuard = guard;
+    }
+
+    boolean hasDeferredResponse() {
+        return responseBuilder != null;
+    }
+
+    void buildDeferredResponse() {
+        Runnable builder = Objects.requireNonNull(responseBuilder);
+        responseBuilder = null;
+        if (responseGuard != null) {
+            responseGuard.accept(this);
+        }
+        if (!session.isClosed()) {
+            builder.run();
+        }
+    }
+
+    /** Like {@link #sendResponse}, for a response that encodes itself. */
+    public void sendFrame(ResponseFrame frame) {
+        if (responseEditor == null) {
+            completeWith(frame);
+        } else {
+            sendResponse(MessageFrame.decodeMessage(frame, ApiKeys.forId(apiKey), version));
+        }
     }
 
     /** Sets what {@link #endLongPoll} runs. */
@@ -115,13 +218,13 @@ public final class Exchange implements Runnable {
         sendResponse(message, getVersion());
     }
 
-    public void sendResponse(ApiMessage message, short version) {
+    public void sendResponse(ApiMessage message, short responseVersion) {
         if (responseEditor != null) {
             responseEditor.accept(message);
         }
         ResponseFrame frame = null;
         try {
-            frame = new MessageFrame(header.correlationId(), message, version);
+            frame = new MessageFrame(correlationId, message, responseVersion);
         } catch (RuntimeException e) {
             // Responses repeat the client's strings, which can exceed the protocol's length limit once encoded again.
             session.closeForBadRequest("the response to " + ApiKeys.forId(message.apiKey()).name
@@ -131,7 +234,7 @@ public final class Exchange implements Runnable {
     }
 
     public void sendBytes(ByteBuffer body) {
-        completeWith(new BytesFrame(header.correlationId(), body));
+        completeWith(new BytesFrame(correlationId, body));
     }
 
     public void completeWithoutResponse() {
@@ -142,7 +245,12 @@ public final class Exchange implements Runnable {
         Invariants.checkState(!completed, "a request was completed twice");
         completed = true;
         wakeUpTask = null;
+        responseGuard = null;
         response = frame;
+        if (reservation != null) {
+            reservation.releaseBytes();
+        }
+        Metrics.Histogram latency = session.getContext().latencies().findHistogram(apiKey);
         if (latency != null) {
             latency.recordNanos(session.getContext().getLoop().getMonotonicNanos() - startNanos);
         }
@@ -152,13 +260,15 @@ public final class Exchange implements Runnable {
     /** A response with a version 0 header and an encoded body. */
     private record BytesFrame(int correlationId, ByteBuffer body) implements ResponseFrame {
         @Override
-        public int getSizeBytes() {
+        public int getMaxSizeBytes() {
             return 2 * Integer.BYTES + body.remaining();
         }
 
         @Override
         public void writeTo(ByteBuffer target) {
-            target.putInt(getSizeBytes() - Integer.BYTES).putInt(correlationId).put(body.duplicate());
+            target.putInt(getMaxSizeBytes() - Integer.BYTES)
+                    .putInt(correlationId)
+                    .put(body.duplicate());
         }
     }
 }

@@ -14,9 +14,8 @@ import java.util.TreeMap;
  * @param maxConnectionBytes bytes of unanswered requests at which a connection is no longer read
  * @param maxBrokerRequestBytes bytes of Produce requests in progress, over all connections, at which producers are paused
  * @param maxFetchBytes caps the {@code maxBytes} of a Fetch request
- * @param maxColdReadBytes bytes that disk reads for consumers may hold at once
+ * @param maxColdReadBytes bytes that disk reads for consumers and their results may hold at once
  * @param maxFetchPacingMs the longest time from a record's arrival to its response to a caught-up consumer; 0 disables pacing
- * @param pacedResponseRate Fetch responses per second above which they are paced; Produce responses are above half of it
  * @param controllerTimeoutMs how long a request without a timeout of its own waits for the controller
  * @param brokerConfig what DescribeConfigs shows for this broker; it must hold no secret
  * @param maxRequestEntries the most partitions, topics, groups and other array elements in one request
@@ -30,7 +29,7 @@ public record KafkaApiSettings(
         int maxFetchBytes,
         long maxColdReadBytes,
         int maxFetchPacingMs,
-        int pacedResponseRate,
+
         long controllerTimeoutMs,
         Map<String, String> brokerConfig,
         int maxRequestEntries,
@@ -44,9 +43,8 @@ public record KafkaApiSettings(
             16 * MIB,
             64 * MIB,
             8 * MIB,
-            8 * MIB,
-            48,
-            8_000,
+            16 * MIB,
+            50,
             5_000,
             Map.of(),
             50_000,
@@ -78,7 +76,6 @@ public record KafkaApiSettings(
                 maxFetchBytes,
                 maxColdReadBytes,
                 pacingMs,
-                pacedResponseRate,
                 controllerTimeoutMs,
                 config,
                 maxRequestEntries,

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.session;
 
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -9,7 +9,6 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** A response of Kafka's protocol. The message must not change after construction. */
 final class MessageFrame implements ResponseFrame {
-    private static final int LARGE_RESPONSE_BYTES = 32 * 1024;
 
     private final int correlationId;
     private final ApiMessage message;
@@ -27,7 +26,7 @@ final class MessageFrame implements ResponseFrame {
     }
 
     @Override
-    public int getSizeBytes() {
+    public int getMaxSizeBytes() {
         return sizeBytes;
     }
 
@@ -38,20 +37,16 @@ final class MessageFrame implements ResponseFrame {
             target.put((byte) 0); // No tagged fields.
         }
         message.write(new ByteBufferAccessor(target), cache, version);
-        if (sizeBytes >= LARGE_RESPONSE_BYTES && message instanceof FetchResponseData fetch) {
-            releaseRecords(fetch);
-        }
     }
 
-    /**
-     * A response that waited can be in the old generation. Although unreachable, it would then have the collector promote
-     * its records too, which under overload doubles the heap.
-     */
-    private static void releaseRecords(FetchResponseData fetch) {
-        for (FetchResponseData.FetchableTopicResponse topic : fetch.responses()) {
-            for (FetchResponseData.PartitionData partition : topic.partitions()) {
-                partition.setRecords(null);
-            }
-        }
+    /** Decodes what {@code frame} writes. */
+    static ApiMessage decodeMessage(ResponseFrame frame, ApiKeys apiKey, short version) {
+        ByteBuffer bytes = ByteBuffer.allocate(frame.getMaxSizeBytes());
+        frame.writeTo(bytes);
+        ByteBufferAccessor input = new ByteBufferAccessor(bytes.flip().position(Integer.BYTES));
+        new ResponseHeaderData().read(input, apiKey.responseHeaderVersion(version));
+        ApiMessage message = apiKey.messageType.newResponse();
+        message.read(input, version);
+        return message;
     }
 }

@@ -2,11 +2,11 @@ package io.epochlog.kafka.session;
 
 import java.nio.ByteBuffer;
 
-/** A response that any thread can serialize, once. */
+/** A response that is serialized once, on the state thread. */
 public interface ResponseFrame {
-    /** Returns the size on the wire, including the four-byte length prefix. */
-    int getSizeBytes();
+    /** Returns an upper bound of the size on the wire, including the four-byte length prefix. */
+    int getMaxSizeBytes();
 
-    /** Writes {@link #getSizeBytes} bytes at the position of {@code target}. */
+    /** Writes the response with its length prefix at the position of {@code target}, and advances that. */
     void writeTo(ByteBuffer target);
 }

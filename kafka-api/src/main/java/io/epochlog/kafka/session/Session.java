@@ -1,17 +1,23 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.codec.RequestHeaderReader;
+import io.epochlog.runtime.MemoryAccount;
+import io.epochlog.runtime.Timer;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one connection. They start in order of arrival, as their {@link StartMode} allows, and are answered in
- * that order. Only {@link #decodeRequest} runs on the network thread; all mutable state belongs to the state thread.
+ * that order, through the {@link ResponseQueue}. Only {@link #decodeRequest} runs on the network thread; all mutable state belongs to the state thread.
  */
 public final class Session implements ClientSession {
-    /** After a larger response, the transport gets time to report that the client has stopped taking responses. */
-    private static final int LARGE_RESPONSE_BYTES = 256 * 1024;
+    /** With this many bytes unsent, no further request starts. */
+    private static final int MAX_UNSENT_BYTES = 512 * 1024;
 
     /** Idempotent producers stop sending at five unanswered requests. */
     private static final int MAX_DELAYED_REQUESTS = 3;
@@ -19,29 +25,47 @@ public final class Session implements ClientSession {
     /** Requests of this size are worth a write each, and hold the producer's buffers. */
     private static final int MAX_DELAYED_REQUEST_BYTES = 64 * 1024;
 
+    /** A client that announces a large request and does not send it holds its reservation for this long. */
+    private static final long ADMISSION_TIMEOUT_MS = 250;
+
     private final BrokerContext context;
     private final SessionRegistry registry;
     private final FrameDecoder decoder;
     private final ClientConnection connection;
     private final Authentication authentication;
     private final ConsumerState consumerState = new ConsumerState();
-    /** Requests that have started and are not answered. All of them precede {@code waitingExchanges}. */
-    private final ArrayDeque<Exchange> startedExchanges = new ArrayDeque<>();
 
-    private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>();
-    private final AcknowledgementDelay acknowledgementDelay;
+    /** Requests that have started and are not answered. All of them precede {@code waitingExchanges}. */
+    private final ArrayDeque<Exchange> startedExchanges = new ArrayDeque<>(5);
+
+    private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>(1);
+    private final AcknowledgementTimer acknowledgementTimer;
+
+    /** The reservation of the next request, if that is large. */
+    private MemoryAccount.@Nullable Reservation admission;
+
+    private @Nullable Timer admissionTimer;
+    private @Nullable String clientId;
     private long connectionId;
     private long unansweredBytes;
+    private long unsentBytes;
+
+    /** Completed exchanges whose responses must not wait for others. */
+    private int urgentResponseCount;
+
     private boolean registered;
     private boolean producer;
-    private boolean writable = true;
     private boolean readingPaused;
-    private boolean startScheduled;
+    private boolean queued;
     private boolean closed;
 
-    /** Decodes a frame on the network thread, or throws a runtime exception that says why it cannot be answered. */
+    /** Routes frames to their handlers. */
     public interface FrameDecoder {
+        /** Runs on the network thread. Throws a runtime exception that says why the frame cannot be answered. */
         Exchange decodeFrame(Session session, ByteBuffer frame);
+
+        /** See {@link ClientSession#tryHandleInPlace}. */
+        boolean tryHandleInPlace(Session session, ByteBuffer frame);
     }
 
     public Session(BrokerContext context, SessionRegistry registry, FrameDecoder decoder, ClientConnection connection) {
@@ -50,8 +74,7 @@ public final class Session implements ClientSession {
         this.decoder = decoder;
         this.connection = connection;
         authentication = new Authentication(connection);
-        acknowledgementDelay = new AcknowledgementDelay(
-                context.deadlines(), registry.getAcknowledgementPacer(), this::sendCompletedResponses);
+        acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueResponses);
     }
 
     @Override
@@ -66,19 +89,39 @@ public final class Session implements ClientSession {
     }
 
     @Override
+    public boolean tryHandleInPlace(ByteBuffer frame) {
+        return registered
+                && !closed
+                && waitingExchanges.isEmpty()
+                && registry.isAcceptingRequests()
+                && decoder.tryHandleInPlace(this, frame);
+    }
+
+    @Override
     public boolean isAuthenticated() {
         return !context.settings().security().authenticationRequired() || authentication.findPrincipal() != null;
     }
 
     @Override
-    public boolean hasRoomForLargeRequest(long reservedBytes) {
-        return registry.hasRoomForLargeRequest(reservedBytes);
+    public void admitLargeRequest(int sizeBytes, Runnable onAdmitted) {
+        if (!closed) {
+            admission = context.budget().largeRequests().reserveBytes(sizeBytes, reservation -> {
+                admissionTimer = context.getLoop().scheduleMs(ADMISSION_TIMEOUT_MS, reservation::releaseBytes);
+                onAdmitted.run();
+            });
+        }
     }
 
     @Override
-    public void handleWritabilityChange(boolean nowWritable) {
-        writable = nowWritable;
-        startWaitingExchanges();
+    public void handleUnsentBytes(long sizeBytes) {
+        if (closed) {
+            return;
+        }
+        boolean decreased = sizeBytes < unsentBytes;
+        setUnsentBytes(sizeBytes);
+        if (decreased) {
+            startWaitingExchanges();
+        }
     }
 
     @Override
@@ -94,20 +137,18 @@ public final class Session implements ClientSession {
         return authentication;
     }
 
+    /** Returns the client ID of the first request. Requests that are handled in place skip theirs. */
+    @Nullable
+    String getClientId() {
+        return clientId;
+    }
+
     long getUnansweredBytes() {
         return unansweredBytes;
     }
 
     public boolean isTransportCongested() {
         return connection.isTransportCongested();
-    }
-
-    public boolean isTransportBacklogged() {
-        return connection.isTransportBacklogged();
-    }
-
-    public long getFetchQueueDelayNanos() {
-        return connection.getFetchQueueDelayNanos();
     }
 
     public ConsumerState getConsumerState() {
@@ -130,16 +171,36 @@ public final class Session implements ClientSession {
         connectionId = registry.allocateConnectionId();
     }
 
-    /** Subjects the connection to the broker-wide limit on Produce bytes. */
-    public void markAsProducer() {
+    /** Counts a Produce request that starts (positive) or ends, and subjects the connection to the limit on all of them. */
+    public void addProduceBytes(long deltaBytes) {
         if (!producer && !closed) {
             producer = true;
             registry.addProducer(this);
         }
+        registry.addProduceBytes(deltaBytes);
     }
 
     BrokerContext getContext() {
         return context;
+    }
+
+    public boolean canStart(StartMode startMode) {
+        return unsentBytes < MAX_UNSENT_BYTES && (startMode == StartMode.PIPELINED || startedExchanges.isEmpty());
+    }
+
+    /** Starts the request that is open on the reader of {@code handler}. Requires {@link #canStart}. */
+    public void startInPlace(
+            RequestHeaderReader header, InPlaceHandler handler, @Nullable Consumer<Exchange> responseGuard) {
+        Exchange exchange = registry.acquireExchange(this);
+        exchange.assignRequest(this, header);
+        if (responseGuard != null) {
+            exchange.setResponseGuard(responseGuard);
+        }
+        recordArrival(exchange);
+        startedExchanges.addLast(exchange);
+        exchange.recordStart();
+        handler.startRequest(exchange);
+        enforceLimits();
     }
 
     void addExchange(Exchange exchange) {
@@ -149,21 +210,16 @@ public final class Session implements ClientSession {
         }
         if (!registered) {
             registered = true;
+            clientId = exchange.getClientId();
             registry.addSession(this);
         }
-        addUnansweredBytes(exchange.getSizeBytes());
+        recordArrival(exchange);
         waitingExchanges.addLast(exchange);
-        if (!exchange.isFetch() && !startedExchanges.isEmpty()) {
-            // After a failover, a consumer's Metadata or OffsetForLeaderEpoch must not wait out its own long poll.
-            startedExchanges.getFirst().endLongPoll();
-            acknowledgementDelay.recordPipelinedRequest();
-        }
         startWaitingExchanges();
-        if (acknowledgementDelay.isActive() && !canDelayResponses()) {
-            sendCompletedResponses();
+        if (admission != null) {
+            transferAdmission(admission, exchange);
         }
-        updateReadingPaused();
-        registry.enforceMemoryLimit();
+        enforceLimits();
     }
 
     /** Returns whether a request other than Fetch waits for the answer to the oldest one. */
@@ -173,42 +229,31 @@ public final class Session implements ClientSession {
     }
 
     void handleCompletion(Exchange exchange) {
-        if (!(exchange.isDelayable() && canDelayResponses() && acknowledgementDelay.tryDelay())) {
-            sendCompletedResponses();
+        urgentResponseCount += exchange.isDelayable() ? 0 : 1;
+        enqueueIfDue();
+    }
+
+    void enqueueResponses() {
+        if (!queued && !closed) {
+            queued = true;
+            registry.getResponseQueue().addSession(this);
         }
     }
 
-    private boolean canDelayResponses() {
-        return !startedExchanges.isEmpty()
-                && startedExchanges.getFirst().isDelayable()
-                && startedExchanges.size() <= MAX_DELAYED_REQUESTS
-                && waitingExchanges.isEmpty()
-                && unansweredBytes < MAX_DELAYED_REQUEST_BYTES;
+    boolean deferIfTransportIsBehind(Runnable retryTask) {
+        return connection.deferIfTransportIsBehind(retryTask);
     }
 
-    private void sendCompletedResponses() {
-        if (!startedExchanges.isEmpty() && startedExchanges.getFirst().isDelayable()) {
-            acknowledgementDelay.recordWrite();
+    /** Called when the connection is dequeued. Returns an upper bound of the bytes sent. */
+    long sendDueResponses() {
+        while (!startedExchanges.isEmpty() && startedExchanges.getFirst().hasDeferredResponse()) {
+            startedExchanges.getFirst().buildDeferredResponse();
         }
-        long sentBytes = 0;
-        while (!startedExchanges.isEmpty() && startedExchanges.getFirst().isCompleted()) {
-            Exchange exchange = startedExchanges.removeFirst();
-            addUnansweredBytes(-exchange.getSizeBytes());
-            ResponseFrame response = exchange.getResponse();
-            if (response != null) {
-                sentBytes += response.getSizeBytes();
-                connection.send(response);
-            }
-        }
-        if (startedExchanges.isEmpty() && !waitingExchanges.isEmpty() && !startScheduled) {
-            // A separate task, because the caller can be a callback of a module that the next request would re-enter.
-            startScheduled = true;
-            context.getLoop().scheduleMs(sentBytes > LARGE_RESPONSE_BYTES ? 1 : 0, () -> {
-                startScheduled = false;
-                startWaitingExchanges();
-            });
-        }
+        queued = false;
+        long sentBytes = sendCompletedResponses();
+        startWaitingExchanges();
         updateReadingPaused();
+        return sentBytes;
     }
 
     void updateReadingPaused() {
@@ -232,41 +277,103 @@ public final class Session implements ClientSession {
     }
 
     public void closeConnection() {
-        if (acknowledgementDelay.isActive()) {
-            sendCompletedResponses();
-        }
         if (!closed) {
+            sendCompletedResponses();
             releaseState();
             connection.close();
         }
     }
 
+    private void recordArrival(Exchange exchange) {
+        addUnansweredBytes(exchange.getSizeBytes());
+        if (!exchange.isFetch() && !startedExchanges.isEmpty()) {
+            // After a failover, a consumer's Metadata or OffsetForLeaderEpoch must not wait out its own long poll.
+            startedExchanges.getFirst().endLongPoll();
+            acknowledgementTimer.recordPipelinedRequest();
+        }
+    }
+
+    /** Only a Produce request in progress keeps its reservation: a client chooses how long any other request takes. */
+    private void transferAdmission(MemoryAccount.Reservation reservation, Exchange exchange) {
+        admission = null;
+        Objects.requireNonNull(admissionTimer).cancel();
+        if (exchange.isProduce() && waitingExchanges.isEmpty() && !exchange.isCompleted()) {
+            exchange.holdReservation(reservation);
+        } else {
+            reservation.releaseBytes();
+        }
+    }
+
+    private void enforceLimits() {
+        enqueueIfDue();
+        updateReadingPaused();
+        registry.enforceMemoryLimit();
+    }
+
+    private void enqueueIfDue() {
+        Exchange oldest = queued ? null : startedExchanges.peekFirst();
+        if (oldest != null
+                && oldest.isCompleted()
+                && !(canDelayResponses() && acknowledgementTimer.tryDelay(oldest.getStartMs()))) {
+            enqueueResponses();
+        }
+    }
+
+    private boolean canDelayResponses() {
+        return urgentResponseCount == 0
+                && startedExchanges.size() <= MAX_DELAYED_REQUESTS
+                && waitingExchanges.isEmpty()
+                && unansweredBytes < MAX_DELAYED_REQUEST_BYTES;
+    }
+
+    private long sendCompletedResponses() {
+        acknowledgementTimer.endDelay();
+        long sentBytes = 0;
+        while (!startedExchanges.isEmpty() && startedExchanges.getFirst().isCompleted()) {
+            Exchange exchange = startedExchanges.removeFirst();
+            addUnansweredBytes(-exchange.getSizeBytes());
+            urgentResponseCount -= exchange.isDelayable() ? 0 : 1;
+            ResponseFrame response = exchange.takeResponse();
+            if (response != null) {
+                sentBytes += response.getMaxSizeBytes();
+                connection.send(response);
+            }
+            registry.recycleExchange(exchange);
+        }
+        connection.flushResponses();
+        return sentBytes;
+    }
+
     private void addUnansweredBytes(long deltaBytes) {
         unansweredBytes += deltaBytes;
-        registry.addUnansweredBytes(deltaBytes);
+        context.budget().requests().addBytes(deltaBytes);
+    }
+
+    private void setUnsentBytes(long sizeBytes) {
+        context.budget().responses().addBytes(sizeBytes - unsentBytes);
+        unsentBytes = sizeBytes;
     }
 
     private void startWaitingExchanges() {
-        while (!startScheduled && !waitingExchanges.isEmpty() && canStart(waitingExchanges.getFirst())) {
+        while (!waitingExchanges.isEmpty()
+                && canStart(waitingExchanges.getFirst().getStartMode())) {
             Exchange exchange = waitingExchanges.removeFirst();
             startedExchanges.addLast(exchange);
             exchange.startHandler();
         }
     }
 
-    private boolean canStart(Exchange exchange) {
-        return writable && (exchange.getStartMode() == StartMode.PIPELINED || startedExchanges.isEmpty());
-    }
-
     private void releaseState() {
         closed = true;
         addUnansweredBytes(-unansweredBytes);
+        setUnsentBytes(0);
         registry.removeSession(this);
-        Exchange oldestExchange = startedExchanges.peekFirst();
         startedExchanges.clear();
         waitingExchanges.clear();
-        if (oldestExchange != null) {
-            oldestExchange.endLongPoll();
+        consumerState.handleClose();
+        if (admission != null) {
+            admission.releaseBytes();
+            admission = null;
         }
     }
 }

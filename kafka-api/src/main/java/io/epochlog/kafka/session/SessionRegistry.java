@@ -1,59 +1,56 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.replication.LocalReplicas;
+import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** The limits that apply to all connections of a broker together. Confined to the state thread. */
+/** What all connections of a broker share: the response queue, the pool of exchanges and the memory limits. Confined to the state thread. */
 public final class SessionRegistry {
     private static final long AVAILABILITY_CHECK_INTERVAL_MS = 100;
-    /** How many connections may be at their own limit while producers are at theirs. */
-    private static final int FULL_CONNECTION_COUNT = 4;
-
-    private static final int LARGE_REQUEST_DIVISOR = 4;
+    private static final int MAX_IDLE_EXCHANGES = 16_384;
 
     private final LocalReplicas replicas;
-    private final long maxProduceBytes;
-    private final long maxUnansweredBytes;
+    private final MemoryAccount appends;
+    private final MemoryAccount requests;
     private final RefusalLog refusals;
     private final Metrics.Counter producerPauses;
     private final Metrics.Counter unavailableCloses;
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Session> producers = new LinkedHashSet<>();
 
-    /** Only the state thread writes it. */
-    private final AtomicLong produceBytes = new AtomicLong();
-
-    private final ResponsePacer acknowledgementPacer;
+    private final ArrayDeque<Exchange> idleExchanges = new ArrayDeque<>();
+    private final ResponseQueue responseQueue;
     private long lastConnectionId;
-    private long unansweredBytes;
+
     private boolean producersPaused;
     private boolean isolated;
 
-    public SessionRegistry(
-            NodeRuntime runtime, KafkaApiSettings settings, LocalReplicas replicas, RefusalLog refusals) {
-        this.refusals = refusals;
+    public SessionRegistry(BrokerContext context, LocalReplicas replicas) {
         this.replicas = replicas;
-        maxProduceBytes = settings.maxBrokerRequestBytes();
-        maxUnansweredBytes = maxProduceBytes + FULL_CONNECTION_COUNT * (long) settings.maxConnectionBytes();
-        acknowledgementPacer = new ResponsePacer(settings.pacedResponseRate() / 2, settings.maxFetchPacingMs() / 2);
+        refusals = context.refusals();
+        appends = context.budget().appends();
+        requests = context.budget().requests();
+        NodeRuntime runtime = context.runtime();
+        responseQueue = new ResponseQueue(runtime.loop());
         Metrics metrics = runtime.metrics();
+        metrics.registerGauge(
+                "kafka_response_queue_length", "Connections that wait to be sent a response", responseQueue::getLength);
         metrics.registerGauge(
                 "kafka_produce_pacing_milliseconds",
                 "How long a Produce response may wait for others of its connection",
-                acknowledgementPacer::getIntervalMs);
+                runtime.batchingDelay()::getAcknowledgementDelayMs);
         producerPauses = metrics.createCounter(
                 "kafka_producer_pauses_total", "Times that all producers were paused to bound memory");
         unavailableCloses = metrics.createCounter(
                 "kafka_unavailable_closes_total", "Client connections closed while the broker could not serve");
-        metrics.registerGauge(
-                "kafka_produce_bytes_in_progress", "Bytes of Produce requests in progress", produceBytes::get);
+
         runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, this::closeSessionsIfUnavailable);
     }
 
@@ -62,8 +59,19 @@ public final class SessionRegistry {
         return !isolated && replicas.isServing();
     }
 
-    ResponsePacer getAcknowledgementPacer() {
-        return acknowledgementPacer;
+    ResponseQueue getResponseQueue() {
+        return responseQueue;
+    }
+
+    /** Returns the most recently used idle exchange, which is the likeliest to be in the processor's cache. */
+    Exchange acquireExchange(Session session) {
+        return idleExchanges.isEmpty() ? new Exchange(session) : idleExchanges.removeLast();
+    }
+
+    void recycleExchange(Exchange exchange) {
+        if (exchange.isPooled() && idleExchanges.size() < MAX_IDLE_EXCHANGES) {
+            idleExchanges.addLast(exchange);
+        }
     }
 
     long allocateConnectionId() {
@@ -83,19 +91,15 @@ public final class SessionRegistry {
         producers.remove(session);
     }
 
-    /** Large requests stay well below the limit, at which all producers would be paused. Thread-safe. */
-    boolean hasRoomForLargeRequest(long reservedBytes) {
-        return produceBytes.get() + reservedBytes < maxProduceBytes / LARGE_REQUEST_DIVISOR;
-    }
-
     boolean areProducersPaused() {
         return producersPaused;
     }
 
     /** Accounts for a Produce request that starts (positive) or ends. Paused producers resume at half the limit. */
-    public void addProduceBytes(long deltaBytes) {
-        produceBytes.lazySet(produceBytes.getPlain() + deltaBytes);
-        boolean paused = produceBytes.getPlain() > (producersPaused ? maxProduceBytes / 2 : maxProduceBytes);
+    void addProduceBytes(long deltaBytes) {
+        appends.addBytes(deltaBytes);
+        boolean paused =
+                appends.getUsedBytes() > (producersPaused ? appends.getLimitBytes() / 2 : appends.getLimitBytes());
         if (paused != producersPaused) {
             producersPaused = paused;
             producerPauses.add(paused ? 1 : 0);
@@ -103,13 +107,9 @@ public final class SessionRegistry {
         }
     }
 
-    void addUnansweredBytes(long deltaBytes) {
-        unansweredBytes += deltaBytes;
-    }
-
     /** Requests can wait for minutes behind a long poll or a JoinGroup. Over the limit, the largest holder is closed. */
     void enforceMemoryLimit() {
-        while (unansweredBytes > maxUnansweredBytes) {
+        while (requests.getFreeBytes() < 0) {
             Session largest = Collections.max(sessions, Comparator.comparingLong(Session::getUnansweredBytes));
             refusals.recordRefusal(
                     RefusalLog.Kind.MEMORY,
@@ -117,7 +117,7 @@ public final class SessionRegistry {
                             .formatted(
                                     largest.getClientAddress().getHostAddress(),
                                     largest.getUnansweredBytes(),
-                                    maxUnansweredBytes));
+                                    requests.getLimitBytes()));
             largest.closeConnection();
         }
     }

@@ -33,7 +33,9 @@ class FetchPacingTest {
     @Test
     void savesResponsesAtPeakRate() {
         Result immediate = new Run(0).measureDeliveries(16_667);
-        Result paced = new Run(30).measureDeliveries(16_667);
+        Run busy = new Run(30);
+        busy.cluster.setSaturated(1, true);
+        Result paced = busy.measureDeliveries(16_667);
         assertThat(paced.responsesPerDelivery()).isLessThan(0.7 * immediate.responsesPerDelivery());
         assertThat(paced.p99Ms()).isLessThan(immediate.p99Ms() + 30);
     }
@@ -44,6 +46,20 @@ class FetchPacingTest {
                 .isLessThan(new Run(0).measureDeliveries(2_000).p99Ms() + 1);
     }
 
+    @Test
+    void keepsDelayWhileRoundTripsAreInflated() {
+        Run run = new Run(30);
+        run.cluster.setSaturated(1, true);
+        run.measureDeliveries(4_000);
+        for (long roundTripMs : new long[] {40, 1}) {
+            run.roundTripNanos = roundTripMs * 1_000_000;
+            run.cluster.simulation.runForMs(400);
+            run.cluster.setSaturated(1, false);
+            assertThat(run.cluster.readGauge(1, "kafka_fetch_pacing_milliseconds"))
+                    .isEqualTo(roundTripMs == 1 ? 0 : 30);
+        }
+    }
+
     private static final class Run {
         private final TestCluster cluster;
         private final Topic topic;
@@ -51,6 +67,7 @@ class FetchPacingTest {
         private final int[] sequences = new int[PARTITION_COUNT];
         private final List<Long> latenciesNanos = new ArrayList<>();
         private int responseCount;
+        private long roundTripNanos = ROUND_TRIP_NANOS;
 
         Run(int maxPacingMs) {
             cluster = new TestCluster(
@@ -95,7 +112,7 @@ class FetchPacingTest {
 
         private void startConsumer(FetchPartition[] positions) {
             TestClient consumer = cluster.connectClient(1);
-            consumer.responseListener = () -> cluster.simulation.scheduleNanos(ROUND_TRIP_NANOS, () -> {
+            consumer.responseListener = () -> cluster.simulation.scheduleNanos(roundTripNanos, () -> {
                 responseCount++;
                 List<FetchResponseData.PartitionData> results = consumer.receiveFetchResults();
                 for (int index = 0; index < positions.length; index++) {

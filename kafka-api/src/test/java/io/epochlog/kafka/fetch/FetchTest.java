@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
+import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.Topic;
 import java.util.Arrays;
 import java.util.List;
@@ -209,16 +210,12 @@ class FetchTest {
 
     @Test
     void pacesCaughtUpConsumerOnlyWhileBusy() {
-        TestClient busyClient = cluster.connectClient(1);
+        long maxDelayMs = KafkaApiSettings.DEFAULTS.maxFetchPacingMs();
+
         assertThat(measureResponseIntervalMs(0)).isLessThan(15);
-        for (int millisecond = 0; millisecond < 1_000; millisecond++) {
-            IntStream.range(0, 30)
-                    .forEach(_ -> busyClient.sendRequest(Requests.createFetch(topic, Requests.createPosition(1, 0))
-                            .setMaxWaitMs(0)));
-            cluster.simulation.runForMs(1);
-        }
-        assertThat(measureResponseIntervalMs(2)).isBetween(44L, 49L);
-        cluster.simulation.runForMs(2_000);
+        cluster.setSaturated(1, true);
+        assertThat(measureResponseIntervalMs(2)).isBetween(maxDelayMs - 4, maxDelayMs + 1);
+        cluster.setSaturated(1, false);
         assertThat(measureResponseIntervalMs(4)).isLessThan(15);
     }
 

@@ -72,6 +72,7 @@ class AcknowledgementDelayTest {
 
     /** Returns one of the producers. */
     private Producer startPeriodicProducers(int count) {
+        cluster.setSaturated(1, count == BUSY_PRODUCER_COUNT);
         Producer producer = null;
         for (int index = 0; index < count; index++) {
             producer = new Producer();

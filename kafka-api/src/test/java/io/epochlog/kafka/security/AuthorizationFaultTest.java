@@ -26,9 +26,12 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.Field;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.resource.ResourceType;
@@ -99,13 +102,66 @@ class AuthorizationFaultTest {
     @CsvSource({"events, 0", "unrelated, 1"})
     void authorizesQueuedRequestWhenItStarts(String deniedName, long expectedEndOffset) {
         TestClient alice = connectClient("CN=alice");
-        alice.setWritable(false);
+        alice.setUnsentBytes(1 << 20);
         alice.sendRequest(Requests.createProduce(events, 0, Requests.createBatch(0, 1, 10)));
         addAcl(ResourceType.TOPIC, deniedName, false);
 
-        alice.setWritable(true);
+        alice.setUnsentBytes(0);
         cluster.simulation.runForMs(200);
         assertThat(cluster.findLog(events, 0, 1).getLogEndOffset()).isEqualTo(expectedEndOffset);
+    }
+
+    /** The second request of a test client is handled in place, and the fourth is decoded. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+    void returnsNoRecordToWaitingFetchOfEstablishedConsumer(int earlierRequestCount, boolean usesSession) {
+        TestClient alice = connectClient("CN=alice");
+        FetchRequestData request =
+                Requests.createFetch(events, Requests.createPosition(0, 0)).setSessionEpoch(usesSession ? 0 : -1);
+        for (int epoch = 1; epoch <= earlierRequestCount; epoch++) {
+            int sessionId = alice.callApi(request, FetchResponseData.class).sessionId();
+            if (usesSession) {
+                request.setTopics(List.of()).setSessionId(sessionId).setSessionEpoch(epoch);
+            }
+        }
+        alice.sendRequest(request.setMaxWaitMs(20_000));
+        cluster.simulation.runForMs(10);
+        addAcl(ResourceType.TOPIC, events.name(), false);
+        connectClient("CN=admin").produceRecords(events, 0, 0, 1, 10);
+        cluster.simulation.runUntil(() -> alice.closed || alice.getResponseCount() > 0, 200);
+
+        assertThat(alice.inPlaceCount).isPositive();
+        assertThat(cluster.getCount(1, "kafka_fetch_bytes_total")).isZero();
+    }
+
+    @Test
+    void endsFetchSessionWhenAclsChangeAndOpensNoneWithDeniedTopic() {
+        TestClient alice = connectClient("CN=alice");
+        FetchRequestData full =
+                Requests.createFetch(events, Requests.createPosition(0, 0)).setSessionEpoch(0);
+        int sessionId = alice.callApi(full, FetchResponseData.class).sessionId();
+        addAcl(ResourceType.TOPIC, events.name(), false);
+
+        assertThat(alice.callApi(
+                                new FetchRequestData().setSessionId(sessionId).setSessionEpoch(1),
+                                FetchResponseData.class)
+                        .errorCode())
+                .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+        FetchResponseData denial = alice.callApi(full, FetchResponseData.class);
+        assertThat(denial.sessionId()).isZero();
+        assertThat(denial.responses().getFirst().partitions().getFirst().errorCode())
+                .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    }
+
+    @Test
+    void deniesProduceAfterEarlierOneWasGrantedInPlace() {
+        TestClient alice = connectClient("CN=alice");
+        alice.produceRecords(events, 0, 0, 2, 10);
+        addAcl(ResourceType.TOPIC, events.name(), false);
+
+        assertThat(alice.produceBatch(events, 0, Requests.createBatch(2, 1, 10)).errorCode())
+                .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+        assertThat(alice.inPlaceCount).isOne();
     }
 
     /** Sends every version of every API for all topics, and for the secret one by ID and by name. */

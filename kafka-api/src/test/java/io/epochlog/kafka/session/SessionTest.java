@@ -48,7 +48,6 @@ class SessionTest {
             1 << 20,
             1 << 20,
             30,
-            24_000,
             1_000,
             Map.of(),
             50_000,
@@ -96,11 +95,11 @@ class SessionTest {
 
     @Test
     void buildsNoResponseWhileClientTakesNone() {
-        client.setWritable(false);
+        client.setUnsentBytes(1 << 20);
         client.sendRequest(Requests.createMetadata("events"));
         cluster.simulation.runForMs(50);
         assertThat(client.getResponseCount()).isZero();
-        client.setWritable(true);
+        client.setUnsentBytes(0);
         assertThat(client.receiveResponse(MetadataResponseData.class).topics()).hasSize(1);
     }
 
@@ -232,6 +231,10 @@ class SessionTest {
                         (random.nextBoolean() ? random.nextInt() : random.nextInt(-1, 3)));
             }
             TestClient sender = cluster.connectClient(1);
+            if (iteration % 2 == 0) {
+                // A connection's first request is never handled in place.
+                sender.callApi(new ApiVersionsRequestData(), ApiVersionsResponseData.class);
+            }
             sender.sendFrame(frame);
             // A following request ends a long poll, and is answered also after a request with acks=0.
             sender.sendRequest(new ApiVersionsRequestData());

@@ -2,23 +2,26 @@ package io.epochlog.server.client;
 
 import io.epochlog.runtime.Metrics;
 import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
-import java.util.ArrayDeque;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The client sockets of one loop, which is either the state thread or a network thread. Confined to that loop, except
- * for {@link #runOnNetworkLoop}. Enforces the timeouts and this loop's share of the limit on buffered bytes.
+ * where noted. Enforces the timeouts and this loop's share of the limit on buffered bytes.
  */
 final class ClientLoop {
-    private static final long MAX_UNSERIALIZED_BYTES = 8 << 20;
+    private static final int MAX_IN_PLACE_BYTES = 64 * 1024;
     private static final long MAX_SWEEP_INTERVAL_MS = 1000;
 
     private final IoLoop loop;
@@ -29,10 +32,9 @@ final class ClientLoop {
     private final @Nullable HandOff toStateLoop;
     private final @Nullable HandOff fromStateLoop;
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
-    private final Queue<Runnable> blockedTasks = new ArrayDeque<>();
-    private final AtomicLong unserializedBytes = new AtomicLong();
-    private final LargeRequestGate largeRequests;
-    private final DirectWriter directWriter = new DirectWriter();
+    private final ResponseSender responseSender;
+    private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(Sockets.MAX_READ_BYTES);
+    private final ByteBuffer requestBuffer;
     private long bufferedBytes;
     private volatile boolean congested;
 
@@ -45,17 +47,16 @@ final class ClientLoop {
             Metrics.Counter rejections) {
         this.loop = loop;
         this.limits = limits;
-        largeRequests = new LargeRequestGate(loop);
+
         this.log = log;
         this.rejections = rejections;
         // One request of the largest size must fit, however many loops share the limit.
         maxBufferedBytes = Math.max(limits.maxBufferedBytes() / loopCount, 2L * limits.maxRequestBytes());
         boolean shared = loop.equals(stateLoop);
-        toStateLoop = shared ? null : new HandOff(loop, stateLoop, this::resumeBlockedTasks);
-        fromStateLoop = shared ? null : new HandOff(stateLoop, loop, () -> {});
-        if (!shared) {
-            loop.execute(loop::enablePollPacing);
-        }
+        toStateLoop = shared ? null : new HandOff(loop, stateLoop);
+        fromStateLoop = shared ? null : new HandOff(stateLoop, loop);
+        responseSender = new ResponseSender(stateLoop, fromStateLoop);
+        requestBuffer = ByteBuffer.allocate(shared ? MAX_IN_PLACE_BYTES : 0);
         long sweepIntervalMs = Math.min(MAX_SWEEP_INTERVAL_MS, limits.transferTimeoutMs());
         loop.execute(() -> loop.repeatEveryMs(sweepIntervalMs, this::closeExpiredSockets));
     }
@@ -64,12 +65,22 @@ final class ClientLoop {
         return loop;
     }
 
-    LargeRequestGate getLargeRequestGate() {
-        return largeRequests;
+    /** Called on the state thread. */
+    ResponseSender getResponseSender() {
+        return responseSender;
     }
 
-    DirectWriter getDirectWriter() {
-        return directWriter;
+    /** Returns the heap buffer in which requests are handled in place. On a network thread it has no capacity. */
+    ByteBuffer getRequestBuffer() {
+        return requestBuffer;
+    }
+
+    /** Any thread may call this. {@code channel} is not registered, and has its TLS handler, if any. */
+    SocketIo createSocketIo(Channel channel, SocketIo.Listener listener) {
+        return channel instanceof EpollSocketChannel epollChannel
+                        && channel.pipeline().first() == null
+                ? new EpollSocketIo(loop, (Socket) epollChannel.fd(), readBuffer, listener)
+                : new ChannelSocketIo(loop, channel, listener);
     }
 
     ClientLimits getLimits() {
@@ -96,7 +107,17 @@ final class ClientLoop {
 
     /** Returns whether the state thread is behind; if so, {@code retryTask} runs once it has caught up. */
     boolean deferIfStateLoopIsBehind(Runnable retryTask) {
-        return toStateLoop != null && toStateLoop.isFull() && blockedTasks.add(retryTask);
+        return toStateLoop != null && toStateLoop.deferIfFull(retryTask);
+    }
+
+    /** Like {@link #deferIfStateLoopIsBehind} in the other direction. Called on the state thread. */
+    boolean deferIfNetworkLoopIsBehind(Runnable retryTask) {
+        return fromStateLoop != null && fromStateLoop.deferIfFull(retryTask);
+    }
+
+    /** Returns whether a request that was read at {@code nowNanos} may be dispatched without queueing. */
+    boolean canDispatchNow(long nowNanos) {
+        return loop.hasSocketBudget(nowNanos) && (toStateLoop == null || !toStateLoop.isFull());
     }
 
     void addSocket(ClientSocket socket) {
@@ -107,16 +128,6 @@ final class ClientLoop {
         sockets.remove(socket);
     }
 
-    /** Counts responses from their creation until a socket has serialized or dropped them. Thread-safe. */
-    void addUnserializedBytes(long byteCount) {
-        unserializedBytes.addAndGet(byteCount);
-    }
-
-    /** Thread-safe. */
-    boolean isBacklogged() {
-        return unserializedBytes.get() > MAX_UNSERIALIZED_BYTES;
-    }
-
     void addBufferedBytes(long byteCount) {
         bufferedBytes += byteCount;
         if (congested != bufferedBytes > maxBufferedBytes / 3) {
@@ -124,9 +135,9 @@ final class ClientLoop {
         }
     }
 
-    /** Thread-safe. A loop that is behind has not yet counted its newest responses as buffered. */
+    /** Thread-safe. */
     boolean isCongested() {
-        return congested || unserializedBytes.get() > maxBufferedBytes / 3;
+        return congested;
     }
 
     /**
@@ -155,11 +166,6 @@ final class ClientLoop {
         rejections.increment();
         log.logWarning("Closing the connection from " + socket.getRemoteAddress() + ": " + reason);
         socket.closeNow();
-    }
-
-    private void resumeBlockedTasks() {
-        blockedTasks.forEach(loop::executeAtLowPriority);
-        blockedTasks.clear();
     }
 
     private void closeExpiredSockets() {

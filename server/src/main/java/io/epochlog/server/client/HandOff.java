@@ -1,29 +1,28 @@
 package io.epochlog.server.client;
 
 import io.epochlog.server.loop.IoLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Passes tasks from one loop to another, in order, as one batch per iteration of the source: one wake-up instead of one
+ * Passes tasks from one loop to another, in order, as one batch per phase of the source: one wake-up instead of one
  * per task. Confined to the source loop.
  */
 final class HandOff {
-    private static final int MAX_BATCHES_IN_FLIGHT = 4;
+    static final int MAX_BATCHES_IN_FLIGHT = 4;
 
     private final IoLoop source;
     private final IoLoop target;
-    private final Runnable drainHandler;
     private final AtomicInteger batchesInFlight = new AtomicInteger();
+    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private List<Runnable> batch = new ArrayList<>();
 
-    /** Runs {@code drainHandler} on the source loop whenever {@link #isFull} may have become false. */
-    HandOff(IoLoop source, IoLoop target, Runnable drainHandler) {
+    HandOff(IoLoop source, IoLoop target) {
         this.source = source;
         this.target = target;
-        this.drainHandler = drainHandler;
     }
 
     void submitTask(Runnable task) {
@@ -38,15 +37,29 @@ final class HandOff {
         return batchesInFlight.get() >= MAX_BATCHES_IN_FLIGHT;
     }
 
+    /** Returns {@link #isFull}. If so, {@code retryTask} runs on the source loop once that may have changed. */
+    boolean deferIfFull(Runnable retryTask) {
+        return isFull() && deferredTasks.add(retryTask);
+    }
+
     private void submitBatch() {
-        Iterator<Runnable> tasks = batch.iterator();
+        List<Runnable> tasks = batch;
         batch = new ArrayList<>();
-        batchesInFlight.incrementAndGet();
+        boolean full = batchesInFlight.incrementAndGet() >= MAX_BATCHES_IN_FLIGHT;
         target.execute(() -> {
-            tasks.forEachRemaining(Runnable::run);
+            tasks.forEach(Runnable::run);
             if (batchesInFlight.getAndDecrement() == MAX_BATCHES_IN_FLIGHT) {
-                source.execute(drainHandler);
+                source.execute(this::resumeDeferredTasks);
+                source.endPollInterval();
             }
         });
+        if (full) {
+            target.endPollInterval();
+        }
+    }
+
+    private void resumeDeferredTasks() {
+        deferredTasks.forEach(source::executeAtLowPriority);
+        deferredTasks.clear();
     }
 }

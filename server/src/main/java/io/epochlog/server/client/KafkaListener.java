@@ -79,7 +79,7 @@ public final class KafkaListener {
         if (tls != null) {
             tls.addHandler(channel, clientLoop.getLoop());
         }
-        SessionLink link = new SessionLink(stateLoop, clientLoop, channel, address.getAddress(), this::removeLink);
+        SessionLink link = new SessionLink(clientLoop, channel, address.getAddress(), this::removeLink);
         link.openSession(sessionFactory);
         if (!link.getSession().isAuthenticated()) {
             unauthenticatedLinks.add(link);

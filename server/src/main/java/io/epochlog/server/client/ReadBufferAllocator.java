@@ -5,25 +5,22 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
-/**
- * Sizes the reads of a client socket. While requests wait at the {@link LargeRequestGate}, a read ends shortly after the
- * current request, so that the next one waits in the kernel except for its first bytes.
- */
+/** Sizes the reads of a client's channel, up to a limit that can change with each read. */
 final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
-    static final int READ_AHEAD_BYTES = 32 * 1024;
 
     /** Each connection reads once per event, so that one sender cannot lengthen an iteration. */
     private static final int MAX_READS_PER_EVENT = 1;
 
-    private final RequestFramer framer;
-    private final BooleanSupplier requestsWaiting;
+    private final IntSupplier limitBytes;
+    private final Runnable onFullRead;
 
-    ReadBufferAllocator(RequestFramer framer, BooleanSupplier requestsWaiting) {
+    /** {@code onFullRead} runs after a read that has filled its buffer. */
+    ReadBufferAllocator(IntSupplier limitBytes, Runnable onFullRead) {
         super(Sockets.MIN_READ_BYTES, Sockets.MIN_READ_BYTES, Sockets.MAX_READ_BYTES);
-        this.framer = framer;
-        this.requestsWaiting = requestsWaiting;
+        this.limitBytes = limitBytes;
+        this.onFullRead = onFullRead;
         maxMessagesPerRead(MAX_READS_PER_EVENT);
     }
 
@@ -42,9 +39,15 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public int guess() {
-            return requestsWaiting.getAsBoolean()
-                    ? (int) Math.min(adaptiveHandle.guess(), (long) framer.getMissingBytes() + READ_AHEAD_BYTES)
-                    : adaptiveHandle.guess();
+            return Math.min(adaptiveHandle.guess(), limitBytes.getAsInt());
+        }
+
+        @Override
+        public void lastBytesRead(int sizeBytes) {
+            super.lastBytesRead(sizeBytes);
+            if (sizeBytes == attemptedBytesRead()) {
+                onFullRead.run();
+            }
         }
 
         @Override

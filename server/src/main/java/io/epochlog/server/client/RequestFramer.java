@@ -1,18 +1,20 @@
 package io.epochlog.server.client;
 
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a byte stream into length-prefixed requests, each in its own heap buffer. The length prefix is checked before
+ * Splits a byte stream into length-prefixed requests in heap buffers. The length prefix is checked before
  * anything is allocated, and the buffer of an incomplete request is at most twice the bytes received.
  */
 final class RequestFramer {
     /** Enough for ApiVersions and SASL. */
     static final int MAX_UNAUTHENTICATED_BYTES = 8 * 1024;
+
+    /** A read ends this far after the current request, so that little of a large one is read before its admission. */
+    static final int READ_AHEAD_BYTES = 64 * 1024;
 
     private static final byte[] EMPTY = new byte[0];
 
@@ -28,17 +30,16 @@ final class RequestFramer {
     }
 
     /**
-     * Consumes {@code input} up to the end of the next request and returns that, or consumes all and returns null.
+     * Consumes the next request's length prefix, if it has not yet, and returns whether that is complete.
      *
      * @throws MalformedDataException if the length prefix is outside the limit
      */
-    @Nullable
-    ByteBuffer readRequest(ByteBuf input) {
+    boolean readPrefix(ByteBuffer input) {
         while (prefixByteCount < Integer.BYTES) {
-            if (!input.isReadable()) {
-                return null;
+            if (!input.hasRemaining()) {
+                return false;
             }
-            requestSize = requestSize << Byte.SIZE | input.readUnsignedByte();
+            requestSize = requestSize << Byte.SIZE | Byte.toUnsignedInt(input.get());
             prefixByteCount++;
         }
         if (requestSize <= 0 || requestSize > maxRequestBytes) {
@@ -50,11 +51,27 @@ final class RequestFramer {
             throw new MalformedDataException("requestBytes=%d exceeds %d before authentication"
                     .formatted(requestSize, MAX_UNAUTHENTICATED_BYTES));
         }
-        int byteCount = Math.min(input.readableBytes(), requestSize - receivedBytes);
+        return true;
+    }
+
+    /**
+     * After the length prefix, consumes {@code input} up to the end of the request and returns that, or consumes all and
+     * returns null. A request that lies whole in {@code input} is returned in the heap buffer {@code sharedBuffer}, if it fits.
+     */
+    @SuppressWarnings("ByteBufferBackingArray")
+    @Nullable
+    ByteBuffer readRequest(ByteBuffer input, ByteBuffer sharedBuffer) {
+        int byteCount = Math.min(input.remaining(), requestSize - receivedBytes);
+        if (byteCount == requestSize && byteCount <= sharedBuffer.capacity()) {
+            input.get(sharedBuffer.array(), 0, byteCount);
+            prefixByteCount = 0;
+            requestSize = 0;
+            return sharedBuffer.clear().limit(byteCount);
+        }
         if (receivedBytes + byteCount > request.length) {
             request = Arrays.copyOf(request, (int) Math.min(requestSize, 2L * (receivedBytes + byteCount)));
         }
-        input.readBytes(request, receivedBytes, byteCount);
+        input.get(request, receivedBytes, byteCount);
         receivedBytes += byteCount;
         if (receivedBytes < requestSize) {
             return null;
@@ -84,9 +101,11 @@ final class RequestFramer {
         return prefixByteCount == Integer.BYTES ? requestSize : 0;
     }
 
-    /** Returns the bytes that the incomplete request is known to lack. Never negative, also after an invalid length prefix. */
-    int getMissingBytes() {
-        return Math.max(0, getAnnouncedBytes() - receivedBytes);
+    /** Returns how many bytes the next read may take. Positive also after an invalid length prefix. */
+    int getReadLimitBytes() {
+        int announcedBytes = getAnnouncedBytes();
+        return READ_AHEAD_BYTES
+                + (announcedBytes > 0 && announcedBytes <= maxRequestBytes ? announcedBytes - receivedBytes : 0);
     }
 
     int getAllocatedBytes() {

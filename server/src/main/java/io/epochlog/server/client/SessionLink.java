@@ -3,46 +3,29 @@ package io.epochlog.server.client;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
-import io.epochlog.server.loop.IoLoop;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state thread's side of a client connection. It collects the responses of one loop iteration for the {@link
- * ClientSocket}. The network thread calls only {@link #getSession}, {@link #setCertificateSubject}, {@link #isWritable} and {@link #handleBytesSent}.
+ * The state thread's side of a client connection. The network thread calls only {@link #getSession} and {@link #setCertificateSubject}.
  */
 final class SessionLink implements ClientConnection {
-    private static final int MAX_UNSENT_BYTES = 512 * 1024;
 
-    private final IoLoop stateLoop;
     private final ClientLoop clientLoop;
     private final InetAddress clientAddress;
     private final Consumer<SessionLink> closeHandler;
     private final ClientSocket socket;
-    private final Runnable flushTask = this::flushResponses;
-    private final AtomicLong unsentBytes = new AtomicLong();
+
     private volatile @Nullable String certificateSubject;
     private @Nullable ClientSession session;
-    private List<ResponseFrame> responses = new ArrayList<>(2);
-    private int responseBytes;
-    private boolean reportedWritable = true;
     private boolean closing;
-    private volatile long fetchQueueDelayNanos;
 
-    SessionLink(
-            IoLoop stateLoop,
-            ClientLoop clientLoop,
-            Channel channel,
-            InetAddress clientAddress,
-            Consumer<SessionLink> closeHandler) {
-        this.stateLoop = stateLoop;
+    SessionLink(ClientLoop clientLoop, Channel channel, InetAddress clientAddress, Consumer<SessionLink> closeHandler) {
+
         this.clientLoop = clientLoop;
         this.clientAddress = clientAddress;
         this.closeHandler = closeHandler;
@@ -71,14 +54,23 @@ final class SessionLink implements ClientConnection {
         if (closing) {
             return;
         }
-        if (responses.isEmpty()) {
-            stateLoop.executeAtFlush(flushTask);
+        try {
+            clientLoop.getResponseSender().addResponse(socket, response);
+        } catch (RuntimeException failure) {
+            // Kafka's codec checks fields against the client's version only while it writes, not while it sizes.
+            closing = true;
+            rejectClient("cannot encode a response: " + failure);
         }
-        int sizeBytes = response.getSizeBytes();
-        responses.add(response);
-        responseBytes = Math.addExact(responseBytes, sizeBytes);
-        clientLoop.addUnserializedBytes(sizeBytes);
-        addUnsentBytes(sizeBytes);
+    }
+
+    @Override
+    public void flushResponses() {
+        clientLoop.getResponseSender().flushResponses();
+    }
+
+    @Override
+    public boolean deferIfTransportIsBehind(Runnable retryTask) {
+        return clientLoop.deferIfNetworkLoopIsBehind(retryTask);
     }
 
     @Override
@@ -92,8 +84,7 @@ final class SessionLink implements ClientConnection {
             return;
         }
         closing = true;
-        setReadingPaused(true);
-        stateLoop.executeAtFlush(() -> clientLoop.runOnNetworkLoop(socket::closeAfterResponses));
+        clientLoop.runOnNetworkLoop(socket::closeAfterResponses);
     }
 
     void setCertificateSubject(@Nullable String subject) {
@@ -109,58 +100,13 @@ final class SessionLink implements ClientConnection {
         return clientLoop.isCongested();
     }
 
-    @Override
-    public boolean isTransportBacklogged() {
-        return clientLoop.isBacklogged();
-    }
-
-    @Override
-    public long getFetchQueueDelayNanos() {
-        return fetchQueueDelayNanos;
-    }
-
-    /** Called on the network thread. */
-    void setFetchQueueDelayNanos(long delayNanos) {
-        fetchQueueDelayNanos = delayNanos;
-    }
-
     ClientSession getSession() {
         return Objects.requireNonNull(session);
-    }
-
-    boolean isWritable() {
-        return unsentBytes.get() < MAX_UNSENT_BYTES;
-    }
-
-    void handleBytesSent(int byteCount) {
-        addUnsentBytes(-byteCount);
     }
 
     void handleClose() {
         closing = true;
         closeHandler.accept(this);
         getSession().handleClose();
-    }
-
-    private void addUnsentBytes(int byteCount) {
-        long previousBytes = unsentBytes.getAndAdd(byteCount);
-        if ((previousBytes < MAX_UNSENT_BYTES) != (previousBytes + byteCount < MAX_UNSENT_BYTES)) {
-            stateLoop.execute(this::reportWritability);
-        }
-    }
-
-    private void reportWritability() {
-        if (!closing && reportedWritable != isWritable()) {
-            reportedWritable = !reportedWritable;
-            getSession().handleWritabilityChange(reportedWritable);
-        }
-    }
-
-    private void flushResponses() {
-        List<ResponseFrame> batch = responses;
-        int batchBytes = responseBytes;
-        responses = new ArrayList<>(2);
-        responseBytes = 0;
-        clientLoop.runOnNetworkLoop(() -> socket.queueResponses(batch, batchBytes));
     }
 }

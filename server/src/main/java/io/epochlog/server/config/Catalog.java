@@ -192,12 +192,7 @@ public final class Catalog {
                 "fetch.max.pacing.ms",
                 "maxFetchPacingMs",
                 createRange("milliseconds", 0, 1000),
-                "How long a busy broker may hold a record, from its arrival, to send it with others; a saturated one half as long again. Produce responses wait at most half as long. 0 answers at once.");
-        api.expose(
-                "fetch.pacing.response.rate",
-                "pacedResponseRate",
-                createRange("responses per second", 100, 10_000_000),
-                "The rate of Fetch responses above which pacing starts, and which it then aims at. Produce responses have half this rate. Raise it to trade CPU time for latency.");
+                "How long a busy broker may hold a record, from its arrival, to send it with others. Produce responses wait at most half as long. 0 answers at once.");
     }
 
     private static void defineStorageSettings() {

@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +32,20 @@ public final class NodeConfig {
     private static final long AUTO_MAX_SERIES_COUNT = 50_000;
     private static final int MAX_AUTO_NETWORK_THREADS = 4;
 
+    /** Keys of earlier releases that have no effect. A file that sets them still starts a node. */
+    private static final Set<String> OBSOLETE_KEYS = Set.of("fetch.pacing.response.rate");
+
     private final Map<String, String> textsByKey = new TreeMap<>();
     private final InetAddress listenAddress;
     private final Path baseDirectory;
 
     /** A relative path starts at {@code baseDirectory}. */
     public NodeConfig(Map<String, String> entries, Path baseDirectory) {
-        entries.forEach((key, text) -> textsByKey.put(Catalog.getSetting(key).key(), text.strip()));
+        entries.forEach((key, text) -> {
+            if (!OBSOLETE_KEYS.contains(key)) {
+                textsByKey.put(Catalog.getSetting(key).key(), text.strip());
+            }
+        });
         for (Setting<?> setting : Catalog.getSettings()) {
             String text = textsByKey.getOrDefault(setting.key(), setting.defaultText());
             if (text == null) {

@@ -1,39 +1,43 @@
 package io.epochlog.server.loop;
 
+import io.epochlog.runtime.BatchingDelay;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoRegistration;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A loop that also carries sockets. One iteration has four phases:
+ * A loop that also carries sockets. One iteration has three phases, each followed by the flushes that it requested, so
+ * that its output to one socket or thread shares a system call:
  *
  * <ol>
- *   <li>socket events: peer messages are handled, client requests are only queued;
- *   <li>timers and tasks, then their flushes;
- *   <li>low-priority tasks (client requests), lowest-priority tasks (Fetch requests), then the tasks that those submitted;
- *   <li>flushes, so that all output of the iteration to one socket shares a system call.
+ *   <li>socket events, whose messages and requests run to completion, then timers and tasks;
+ *   <li>the low-priority tasks that are queued by then: responses, and requests that had to wait;
+ *   <li>the tasks that those submitted.
  * </ol>
  *
- * <p>Phases 2 and 3 have a time budget, so no number of client requests delays a peer message or a timer by more than a
+ * <p>Each phase has a time budget, so no number of client requests delays a peer message or a timer by more than a
  * few budgets plus one read per ready socket.
  */
 public final class IoLoop extends ThreadLoop {
     private static final long PHASE_BUDGET_NANOS = 1_000_000;
+    private static final long SOCKET_BUDGET_NANOS = 10_000_000;
     private static final long NO_WAIT_LIMIT = 0;
-
-    /** Lowest-priority tasks per iteration while low-priority tasks wait, and while none do. */
-    private static final int MIN_LOWEST_PRIORITY_TASKS = 20;
-
-    private static final int MAX_LOWEST_PRIORITY_TASKS = 64;
+    private static final long NOT_STARTED = -1;
 
     private final NettyLoop nettyLoop;
     private final Transport transport;
     private final Thread thread;
-    private final PollPacer pollPacer = new PollPacer();
-    private boolean pollPacingEnabled;
+    private BatchingDelay batchingDelay = new BatchingDelay();
+    private long socketPhaseStartNanos = NOT_STARTED;
+    private boolean bulkTransfer;
 
     private IoLoop(String threadName, Transport transport, NettyLoop nettyLoop, Consumer<Throwable> failureHandler) {
         super(nettyLoop, failureHandler);
@@ -54,17 +58,31 @@ public final class IoLoop extends ThreadLoop {
         return transport;
     }
 
-    public PollPacer getPollPacer() {
-        return pollPacer;
-    }
-
-    /** For a loop that carries only clients: each step of a commit would wait for a tick. Call on this loop. */
-    public void enablePollPacing() {
-        pollPacingEnabled = true;
-    }
-
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;
+    }
+
+    /** Registers a descriptor that has no channel. Call on this loop. Returns null if the kernel refuses it. */
+    public @Nullable IoRegistration registerHandle(IoHandle handle) {
+        return nettyLoop.register(handle).getNow();
+    }
+
+    /** Returns whether a request that was read at {@code nowNanos} may still run in this phase. Call on this loop. */
+    public boolean hasSocketBudget(long nowNanos) {
+        if (socketPhaseStartNanos == NOT_STARTED) {
+            socketPhaseStartNanos = nowNanos;
+        }
+        return nowNanos - socketPhaseStartNanos < SOCKET_BUDGET_NANOS;
+    }
+
+    /** Skips the next poll interval, which would limit the throughput of a large transfer. Call on this loop. */
+    public void requestImmediatePoll() {
+        bulkTransfer = true;
+    }
+
+    /** Wakes the loop from its poll interval, because another thread waits for it. Any thread may call this. */
+    public void endPollInterval() {
+        LockSupport.unpark(thread);
     }
 
     @Override
@@ -72,12 +90,7 @@ public final class IoLoop extends ThreadLoop {
         nettyLoop.lowPriorityTasks.add(task);
     }
 
-    /** Like {@link #executeAtLowPriority}, with only a small share of the loop while low-priority tasks wait. */
-    public void executeAtLowestPriority(Runnable task) {
-        nettyLoop.lowestPriorityTasks.add(task);
-    }
-
-    /** Runs {@code task} at the end of the current iteration. Call on this loop. */
+    /** Runs {@code task} at the end of the current phase. Call on this loop. */
     public void executeAtFlush(Runnable task) {
         nettyLoop.flushTasks.add(task);
     }
@@ -88,30 +101,56 @@ public final class IoLoop extends ThreadLoop {
         thread.join();
     }
 
+    /** Makes the loop poll at the poll interval of {@code delay}. Any thread may call this. */
+    void setBatchingDelay(BatchingDelay delay) {
+        execute(() -> batchingDelay = delay);
+    }
+
+    /** Any thread may call this. */
+    long getCpuTimeNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+    }
+
     private void runIterations() {
         while (!nettyLoop.isTerminated()) {
-            if (pollPacingEnabled && nettyLoop.canBlock()) {
-                pollPacer.awaitNextPoll(this);
-            }
-            nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
-            if (nettyLoop.isShuttingDown()) {
-                continue;
-            }
-            runFlushTasks();
-            if (!nettyLoop.canBlock()) {
-                runWithinBudget(nettyLoop.lowPriorityTasks);
-                runLowestPriorityTasks();
-                nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
-            }
-            runFlushTasks();
+            runIteration();
         }
     }
 
-    private void runLowestPriorityTasks() {
-        int maxCount = nettyLoop.lowPriorityTasks.isEmpty() ? MAX_LOWEST_PRIORITY_TASKS : MIN_LOWEST_PRIORITY_TASKS;
-        for (int count = 0; count < maxCount && !nettyLoop.lowestPriorityTasks.isEmpty(); count++) {
-            nettyLoop.lowestPriorityTasks.remove().run();
+    private void runIteration() {
+        long startNanos = getMonotonicNanos();
+        socketPhaseStartNanos = NOT_STARTED;
+        bulkTransfer = false;
+        nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
+        if (nettyLoop.isShuttingDown()) {
+            return;
         }
+        runFlushTasks();
+        if (!nettyLoop.canBlock()) {
+            runLowPriorityTasks();
+            runFlushTasks();
+            nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
+            runFlushTasks();
+        }
+        if (nettyLoop.canBlock() && !bulkTransfer) {
+            awaitPollTime(Math.max(startNanos, socketPhaseStartNanos));
+        }
+    }
+
+    /** A sleeping thread loses its processor caches, so a wake-up for each request costs more than a small request does. */
+    private void awaitPollTime(long previousPollNanos) {
+        long intervalNanos = batchingDelay.getPollIntervalNanos();
+        if (intervalNanos > 0) {
+            LockSupport.parkNanos((previousPollNanos / intervalNanos + 1) * intervalNanos - getMonotonicNanos());
+        }
+    }
+
+    private void runLowPriorityTasks() {
+        long startNanos = System.nanoTime();
+        int remainingCount = nettyLoop.lowPriorityTasks.size();
+        do {
+            nettyLoop.lowPriorityTasks.remove().run();
+        } while (--remainingCount > 0 && System.nanoTime() - startNanos < PHASE_BUDGET_NANOS);
     }
 
     private void runFlushTasks() {
@@ -120,16 +159,8 @@ public final class IoLoop extends ThreadLoop {
         }
     }
 
-    private static void runWithinBudget(Queue<Runnable> tasks) {
-        long startNanos = System.nanoTime();
-        while (!tasks.isEmpty() && System.nanoTime() - startNanos < PHASE_BUDGET_NANOS) {
-            tasks.remove().run();
-        }
-    }
-
     private static final class NettyLoop extends ManualIoEventLoop {
         final Queue<Runnable> lowPriorityTasks = new ArrayDeque<>();
-        final Queue<Runnable> lowestPriorityTasks = new ArrayDeque<>();
         final Queue<Runnable> flushTasks = new ArrayDeque<>();
 
         NettyLoop(Transport transport) {
@@ -138,7 +169,7 @@ public final class IoLoop extends ThreadLoop {
 
         @Override
         protected boolean canBlock() {
-            return lowPriorityTasks.isEmpty() && lowestPriorityTasks.isEmpty();
+            return lowPriorityTasks.isEmpty();
         }
     }
 }

@@ -2,6 +2,7 @@ package io.epochlog.server.loop;
 
 import io.epochlog.runtime.OperatorException;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -28,6 +29,11 @@ public final class Sockets {
     private static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
     private Sockets() {}
+
+    /** Returns a pooled direct buffer, which the caller releases. */
+    public static ByteBuf allocateBuffer(int sizeBytes) {
+        return ALLOCATOR.directBuffer(sizeBytes, sizeBytes);
+    }
 
     /** Configures a channel before its first read. */
     public static void configureChannel(Channel channel) {

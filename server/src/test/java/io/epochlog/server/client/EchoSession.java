@@ -13,9 +13,11 @@ final class EchoSession implements ClientSession {
     static final byte FAIL_DECODING = 3;
     static final byte RECORD = 4;
     static final byte FAIL_ENCODING = 5;
+    private static final int MAX_UNSENT_BYTES = 512 * 1024;
 
     private final ClientConnection connection;
     private final Consumer<Object> eventHandler;
+    private boolean writable = true;
 
     EchoSession(ClientConnection connection, Consumer<Object> eventHandler) {
         this.connection = connection;
@@ -25,10 +27,10 @@ final class EchoSession implements ClientSession {
     @Override
     public Runnable decodeRequest(ByteBuffer frame) {
         if (frame.remaining() == Integer.BYTES) {
-            return () -> connection.send(new Frame(ByteBuffer.allocate(frame.getInt(0))));
+            return () -> sendResponse(new Frame(ByteBuffer.allocate(frame.getInt(0))));
         }
         if (frame.remaining() > 1) {
-            return () -> connection.send(new Frame(frame));
+            return () -> sendResponse(new Frame(frame));
         }
         return switch (frame.get(0)) {
             case CLOSE -> connection::close;
@@ -38,14 +40,32 @@ final class EchoSession implements ClientSession {
                     eventHandler.accept(connection);
                 };
             case RECORD -> () -> eventHandler.accept("request");
-            case FAIL_ENCODING -> () -> connection.send(new UnencodableFrame());
+            case FAIL_ENCODING -> () -> sendResponse(new UnencodableFrame());
             default -> throw new IllegalArgumentException("expected");
         };
     }
 
     @Override
-    public void handleWritabilityChange(boolean writable) {
-        eventHandler.accept(writable ? "writable" : "unwritable");
+    public void handleUnsentBytes(long sizeBytes) {
+        if (writable != sizeBytes < MAX_UNSENT_BYTES) {
+            writable = !writable;
+            eventHandler.accept(writable ? "writable" : "unwritable");
+        }
+    }
+
+    /** Takes some of the requests that are echoed. */
+    @Override
+    public boolean tryHandleInPlace(ByteBuffer frame) {
+        if (frame.remaining() <= Integer.BYTES || frame.remaining() % 2 == 0) {
+            return false;
+        }
+        sendResponse(new Frame(frame));
+        return true;
+    }
+
+    private void sendResponse(ResponseFrame frame) {
+        connection.send(frame);
+        connection.flushResponses();
     }
 
     @Override
@@ -56,7 +76,7 @@ final class EchoSession implements ClientSession {
     /** Like a Kafka message with a field that the client's version lacks: it has a size, but cannot be written. */
     private record UnencodableFrame() implements ResponseFrame {
         @Override
-        public int getSizeBytes() {
+        public int getMaxSizeBytes() {
             return Integer.BYTES;
         }
 
@@ -68,7 +88,7 @@ final class EchoSession implements ClientSession {
 
     private record Frame(ByteBuffer content) implements ResponseFrame {
         @Override
-        public int getSizeBytes() {
+        public int getMaxSizeBytes() {
             return Integer.BYTES + content.remaining();
         }
 

@@ -97,7 +97,7 @@ class KafkaListenerTest {
         // Reads make room in the socket while a remainder waits. The other client's answers overwrite the shared
         // buffer.
         for (int count = 1; !events.remove("unwritable"); count++) {
-            byte[] request = new byte[5 + random.nextInt(DirectWriter.MAX_BYTES / 2)];
+            byte[] request = new byte[5 + random.nextInt(32 * 1024)];
             random.nextBytes(request);
             requests.add(request);
             sendRequest(socket, request);

@@ -5,16 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.server.loop.Sockets;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.RecvByteBufAllocator;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ReadBufferAllocatorTest {
     private final RequestFramer framer = new RequestFramer(1 << 20);
-    private boolean requestsWaiting = true;
     private final RecvByteBufAllocator.ExtendedHandle handle =
-            new ReadBufferAllocator(framer, () -> requestsWaiting).newHandle();
+            new ReadBufferAllocator(framer::getReadLimitBytes, () -> {}).newHandle();
 
     @BeforeEach
     void recordLargeRead() {
@@ -23,26 +22,25 @@ class ReadBufferAllocatorTest {
     }
 
     @Test
-    void readIsNotLimitedWhileNoRequestWaits() {
-        requestsWaiting = false;
-        assertThat(handle.guess()).isEqualTo(Sockets.MAX_READ_BYTES);
-    }
-
-    @Test
     void readEndsShortlyAfterTheCurrentRequest() {
         framer.markAuthenticated();
-        assertThat(handle.guess()).isEqualTo(ReadBufferAllocator.READ_AHEAD_BYTES);
-        assertThat(framer.readRequest(Unpooled.copyInt(1_000_000))).isNull();
+        assertThat(handle.guess()).isEqualTo(RequestFramer.READ_AHEAD_BYTES);
+        assertThat(framer.readPrefix(ByteBuffer.allocate(Integer.BYTES).putInt(0, 1_000_000)))
+                .isTrue();
         assertThat(handle.guess()).isEqualTo(Sockets.MAX_READ_BYTES);
-        assertThat(framer.readRequest(Unpooled.wrappedBuffer(new byte[999_000])))
+        assertThat(framer.readRequest(ByteBuffer.allocate(999_000), ByteBuffer.allocate(0)))
                 .isNull();
-        assertThat(handle.guess()).isEqualTo(1_000 + ReadBufferAllocator.READ_AHEAD_BYTES);
+        assertThat(handle.guess()).isEqualTo(1_000 + RequestFramer.READ_AHEAD_BYTES);
     }
 
     @Test
-    void negativeLengthPrefixDoesNotChangeTheReadSize() {
-        assertThatThrownBy(() -> framer.readRequest(Unpooled.copyInt(Integer.MIN_VALUE)))
-                .isInstanceOf(MalformedDataException.class);
-        assertThat(handle.guess()).isEqualTo(ReadBufferAllocator.READ_AHEAD_BYTES);
+    void invalidLengthPrefixDoesNotChangeTheReadSize() {
+        for (int requestSize : new int[] {Integer.MIN_VALUE, Integer.MAX_VALUE}) {
+            framer.discardIncompleteRequest();
+            assertThatThrownBy(() ->
+                            framer.readPrefix(ByteBuffer.allocate(Integer.BYTES).putInt(0, requestSize)))
+                    .isInstanceOf(MalformedDataException.class);
+            assertThat(handle.guess()).isEqualTo(RequestFramer.READ_AHEAD_BYTES);
+        }
     }
 }

@@ -59,7 +59,7 @@ final class BrokerConnection implements ClientConnection {
         callsAtClient.add(call);
         deliverToBroker(() -> {
             callsAtBroker.add(call);
-            session.decodeRequest(encoded.payload()).run();
+            handleRequest(encoded.payload());
         });
     }
 
@@ -86,9 +86,9 @@ final class BrokerConnection implements ClientConnection {
             return;
         }
         Call call = callsAtBroker.removeFirst();
-        ByteBuffer bytes = ByteBuffer.allocate(frame.getSizeBytes());
+        ByteBuffer bytes = ByteBuffer.allocate(frame.getMaxSizeBytes());
         frame.writeTo(bytes);
-        ApiMessage response = call.decoder().decodeResponse(bytes.position(Integer.BYTES));
+        ApiMessage response = call.decoder().decodeResponse(bytes.flip().position(Integer.BYTES));
         // Right after this step, so that the checkers have seen what the step committed.
         simulation.scheduleNanos(0, () -> call.handler().inspectResponse(broker, response));
         deliverToClient(() -> completeCall(response));
@@ -105,6 +105,15 @@ final class BrokerConnection implements ClientConnection {
             closedAtBroker = true;
             broker.runtime().loop().execute(session::handleClose);
             deliverToClient(this::abort);
+        }
+    }
+
+    /** Brokers with an even ID act like those with one core, which reuse the read buffer after each request. */
+    private void handleRequest(ByteBuffer frame) {
+        if (broker.getBrokerId() % 2 == 0 && session.tryHandleInPlace(frame)) {
+            frame.clear().put(new byte[frame.capacity()]);
+        } else {
+            session.decodeRequest(frame).run();
         }
     }
 

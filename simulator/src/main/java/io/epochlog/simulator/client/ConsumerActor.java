@@ -46,6 +46,7 @@ public final class ConsumerActor extends ClientActor {
     private final PartitionId partitionId;
     private final CommittedLog committed;
     private final PositionValidation validation;
+    private final ConsumerFetchSession fetchSession = new ConsumerFetchSession();
 
     /** The epoch of each consumed record, up to the position. */
     private final NavigableMap<Long, Integer> consumedEpochs = new TreeMap<>();
@@ -199,6 +200,10 @@ public final class ConsumerActor extends ClientActor {
                                 .setLastFetchedEpoch(validation == PositionValidation.IN_FETCH ? positionEpoch : -1)
                                 .setFetchOffset(position)
                                 .setPartitionMaxBytes(simulation.getRandom().nextInt(100, 20_000))))));
+        // librdkafka, which this validation stands for, opens no session.
+        if (validation != PositionValidation.AFTER_EPOCH_INCREASE) {
+            fetchSession.adaptRequest(request, leader.brokerId());
+        }
         client.sendRequest(leader.brokerId(), request, 17, new FetchAttempt(leader));
     }
 
@@ -335,6 +340,7 @@ public final class ConsumerActor extends ClientActor {
         @Override
         public void handleResponse(@Nullable FetchResponseData response) {
             completed = true;
+            fetchSession.handleResponse(response);
             FetchResponseData.PartitionData partition = response == null ? null : getPartition(response);
             if (partition != null && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
                 resetPosition(leader);
@@ -388,8 +394,11 @@ public final class ConsumerActor extends ClientActor {
             }
         }
 
+        /** An incremental response omits a partition without news, and so does the refusal of a session. */
         private static FetchResponseData.PartitionData getPartition(FetchResponseData response) {
-            return response.responses().getFirst().partitions().getFirst();
+            return response.responses().isEmpty()
+                    ? new FetchResponseData.PartitionData()
+                    : response.responses().getFirst().partitions().getFirst();
         }
 
         private static ByteBuffer getBatches(FetchResponseData.PartitionData partition) {

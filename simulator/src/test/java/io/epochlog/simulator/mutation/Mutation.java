@@ -84,7 +84,7 @@ enum Mutation {
             "reuses offset", Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false)),
     DIVERGED_POSITION_IS_NOT_WITHHELD(
             "AFTER_EPOCH_INCREASE",
-            Patch.overrideResult("kafka.fetch.PartitionFetch#withholdIfDiverged -> isDiverged", false)),
+            Patch.overrideResult("kafka.fetch.FetchCursor#withholdIfDiverged -> isDiverged", false)),
     R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED(
             "no disk has", Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
     /** With the truncation to the lineage, a second forced election cannot restore the deleted records. */

@@ -246,9 +246,9 @@ final class KafkaTestClient implements ClientConnection {
 
     @Override
     public void send(ResponseFrame frame) {
-        ByteBuffer bytes = ByteBuffer.allocate(frame.getSizeBytes());
+        ByteBuffer bytes = ByteBuffer.allocate(frame.getMaxSizeBytes());
         frame.writeTo(bytes);
-        responses.add(bytes.position(Integer.BYTES));
+        responses.add(bytes.flip().position(Integer.BYTES));
     }
 
     @Override

@@ -1,0 +1,17 @@
+package io.epochlog.kafka.codec;
+
+import io.epochlog.metadata.LogPosition;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a Fetch response. */
+public abstract class FetchResult extends PartitionResult {
+    protected long highWatermark = -1;
+    protected long lastStableOffset = -1;
+    protected long logStartOffset = -1;
+    protected @Nullable LogPosition divergence;
+    protected int recordBytes;
+
+    /** Writes {@code recordBytes} bytes, at least one, at the position of {@code target}. */
+    protected abstract void writeRecords(ByteBuffer target);
+}

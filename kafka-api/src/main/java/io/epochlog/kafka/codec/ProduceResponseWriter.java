@@ -1,0 +1,45 @@
+package io.epochlog.kafka.codec;
+
+import java.nio.charset.StandardCharsets;
+
+/** Writes every version of a Produce response. */
+public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
+    private static final short FIRST_VERSION_WITH_LOG_START = 5;
+    private static final short FIRST_VERSION_WITH_ERROR_MESSAGE = 8;
+    private static final short FIRST_VERSION_WITH_LEADERS = 10;
+    private static final int CURRENT_LEADER_TAG = 0;
+
+    public ProduceResponseWriter() {
+        super(ProduceRequestReader.FIRST_FLEXIBLE_VERSION, FIRST_VERSION_WITH_LEADERS);
+    }
+
+    @Override
+    int computeMaxVariableBytes(ProduceResult result) {
+        return result.errorMessage == null ? 0 : MAX_BYTES_PER_CHARACTER * result.errorMessage.length();
+    }
+
+    @Override
+    void writeLeadingFields() {}
+
+    @Override
+    void writePartitionFields(ProduceResult result) {
+        output.putLong(result.baseOffset).putLong(-1); // No log append time.
+        if (version >= FIRST_VERSION_WITH_LOG_START) {
+            output.putLong(result.logStartOffset);
+        }
+        if (version >= FIRST_VERSION_WITH_ERROR_MESSAGE) {
+            writeLength(0); // Errors of single records.
+            writeString(result.errorMessage, StandardCharsets.UTF_8);
+        }
+        CurrentLeader leader = findCurrentLeader(result);
+        writeTaggedFieldCount(leader == null ? 0 : 1);
+        if (leader != null) {
+            writeCurrentLeader(CURRENT_LEADER_TAG, leader);
+        }
+    }
+
+    @Override
+    void writeTrailingFields() {
+        output.putInt(0); // The throttle time.
+    }
+}

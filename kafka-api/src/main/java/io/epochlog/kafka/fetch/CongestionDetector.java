@@ -1,0 +1,38 @@
+package io.epochlog.kafka.fetch;
+
+import io.epochlog.runtime.BatchingDelay;
+import io.epochlog.runtime.EventLoop;
+
+/**
+ * Detects queues in the network from the time between a Fetch response and the connection's next request. Its excess
+ * over the connection's minimum is a queueing delay; a few slow applications do not move the median. Confined to the state thread.
+ */
+final class CongestionDetector {
+    private static final long WINDOW_MS = 100;
+
+    /** Fewer responses per window congest no network. */
+    private static final int MIN_SAMPLE_COUNT = 50;
+
+    private static final long MIN_QUEUEING_DELAY_MS = 10;
+
+    private final BatchingDelay delay;
+    private int sampleCount;
+    private int queuedSampleCount;
+
+    CongestionDetector(EventLoop loop, BatchingDelay delay) {
+        this.delay = delay;
+        loop.repeatEveryMs(WINDOW_MS, this::completeWindow);
+    }
+
+    /** Queues count from half the batching delay, so slow clients cannot hold that above twice what they lose anyway. */
+    void recordQueueingDelay(long queueingDelayMs) {
+        sampleCount++;
+        queuedSampleCount += queueingDelayMs >= Math.max(MIN_QUEUEING_DELAY_MS, delay.getFetchDelayMs() / 2) ? 1 : 0;
+    }
+
+    private void completeWindow() {
+        delay.setNetworkCongested(sampleCount >= MIN_SAMPLE_COUNT && 2 * queuedSampleCount > sampleCount);
+        sampleCount = 0;
+        queuedSampleCount = 0;
+    }
+}

@@ -1,0 +1,344 @@
+package io.epochlog.kafka.fetch;
+
+import io.epochlog.kafka.codec.CurrentLeader;
+import io.epochlog.kafka.codec.FetchRequestReader;
+import io.epochlog.kafka.codec.FetchResult;
+import io.epochlog.kafka.codec.TopicKey;
+import io.epochlog.kafka.common.CompletionBarrier;
+import io.epochlog.kafka.common.LegacyErrors;
+import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.DivergedPositions;
+import io.epochlog.metadata.OffsetGaps;
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.LeaderListener;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.storage.GapBatches;
+import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's position in one partition, and that partition's part of the next response. It outlives the request,
+ * and stays subscribed to its leader. Only a request moves it: sending records does not, because a request that omits
+ * the partition means the same offset again. Confined to the state thread.
+ */
+final class FetchCursor extends FetchResult implements LeaderListener {
+    private final BrokerContext context;
+    private final Listener listener;
+    private long fetchOffset;
+    private int currentLeaderEpoch;
+    private int lastFetchedEpoch;
+    private int maxBytes;
+    private @Nullable PartitionLeader leader;
+
+    /** The gaps against which the position was checked. */
+    private OffsetGaps gaps = OffsetGaps.NONE;
+
+    /** The records of the next response, unless they are copied straight from the cache. */
+    private @Nullable ByteBuffer heldBatches;
+
+    private long countedBytes;
+
+    /** Whether the request has an error or a divergence as its result. */
+    private boolean resultFinal;
+
+    private boolean withheld;
+
+    /** Maintained by the {@link FetchSession}. */
+    int sessionIndex;
+
+    boolean pending;
+
+    /** Gets the events that can change a cursor's result, also between requests. */
+    interface Listener {
+        void handleCommit(FetchCursor cursor, PartitionLeader leader);
+
+        void handleInterruption(FetchCursor cursor);
+
+        void handleLogStartChange(FetchCursor cursor);
+    }
+
+    FetchCursor(BrokerContext context, Listener listener, TopicKey topicKey, int partitionIndex) {
+        this.context = context;
+        this.listener = listener;
+        this.topicKey = topicKey;
+        this.partitionIndex = partitionIndex;
+    }
+
+    TopicKey getTopicKey() {
+        return topicKey;
+    }
+
+    int getPartitionIndex() {
+        return partitionIndex;
+    }
+
+    /** Returns the offset to read from: a Fetch in a gap continues with the first record after it. */
+    long getOffset() {
+        return gaps.skipForward(fetchOffset);
+    }
+
+    int getMaxBytes() {
+        return maxBytes;
+    }
+
+    int getRecordBytes() {
+        return recordBytes;
+    }
+
+    void updatePosition(FetchRequestReader request) {
+        fetchOffset = request.getFetchOffset();
+        currentLeaderEpoch = request.getCurrentLeaderEpoch();
+        lastFetchedEpoch = request.getLastFetchedEpoch();
+        maxBytes = Math.max(1, request.getPartitionMaxBytes());
+    }
+
+    /** Clears the previous result, and looks the leader up unless the subscribed one still serves this cursor. */
+    void resolveLeader() {
+        if (resultFinal) {
+            resultFinal = false;
+            errorCode = Errors.NONE.code();
+            divergence = null;
+            currentLeader = null;
+        }
+        clearRecords();
+        if (leader != null
+                && leader.isServing()
+                && (currentLeaderEpoch < 0 || currentLeaderEpoch == leader.getEpoch())) {
+            return;
+        }
+        cancelSubscription();
+        Topic topic = findTopic();
+        leader = context.leaders().findServingLeader(topic, partitionIndex, currentLeaderEpoch);
+        if (leader != null) {
+            leader.addListener(this);
+        } else if (topic == null && topicKey.hasId()) {
+            setError(Errors.UNKNOWN_TOPIC_ID);
+        } else {
+            refuseAsNotServing();
+        }
+    }
+
+    void cancelSubscription() {
+        if (leader != null) {
+            leader.removeListener(this);
+        }
+    }
+
+    boolean isClientAhead() {
+        return resultFinal && context.leaders().isClientAhead(findTopic(), partitionIndex, currentLeaderEpoch);
+    }
+
+    /** Returns whether the records at the offset were committed before the previous response, or there was none. */
+    boolean isLagging() {
+        return highWatermark < 0 || fetchOffset < highWatermark;
+    }
+
+    /** Returns whether the result can only change through a request or an event of the leader. */
+    boolean isIdle() {
+        PartitionLeader servingLeader = recordBytes > 0 || withheld ? null : findServingLeader();
+        return servingLeader != null
+                && servingLeader.isEpochCommitted()
+                && gaps.equals(servingLeader.getGaps())
+                && getOffset() == servingLeader.getLog().getHighWatermark();
+    }
+
+    /** Returns null if the result is final, which it becomes when the leadership stops serving (R1, R10). */
+    @Nullable
+    PartitionLeader findServingLeader() {
+        if (!resultFinal && !Objects.requireNonNull(leader).isServing()) {
+            refuseAsNotServing();
+        }
+        return resultFinal ? null : leader;
+    }
+
+    /** P2: returns the log if it has records at the fetch offset below the high watermark, and null otherwise. */
+    @Nullable
+    PartitionLog findReadableLog() {
+        PartitionLeader servingLeader = findServingLeader();
+        if (servingLeader == null || withheld || !gaps.equals(servingLeader.getGaps())) {
+            return null;
+        }
+        PartitionLog log = servingLeader.getLog();
+        long offset = getOffset();
+        return offset >= log.getLogStartOffset() && offset < log.getHighWatermark() ? log : null;
+    }
+
+    /** Returns the size of the readable batches. Those that have left the cache count as {@code sufficientBytes}: they are overdue. */
+    long countReadableBytes(int sufficientBytes) {
+        PartitionLog log = findReadableLog();
+        if (log == null) {
+            countedBytes = 0;
+        } else {
+            long sizeBytes = sufficientBytes <= 1 ? sufficientBytes : log.countCommittedBytes(getOffset());
+            countedBytes = sizeBytes < 0 ? sufficientBytes : sizeBytes;
+        }
+        return countedBytes;
+    }
+
+    /** Returns the last result of {@link #countReadableBytes} during this request, or 0. */
+    long getCountedBytes() {
+        return countedBytes;
+    }
+
+    /** P3: decides, as a part of {@code barrier}, whether the consumer has diverged or is out of range. */
+    void checkPosition(CompletionBarrier barrier, DivergedPositions divergedPositions) {
+        PartitionLeader checkedLeader = findServingLeader();
+        if (checkedLeader == null) {
+            return;
+        }
+        gaps = checkedLeader.getGaps();
+        if (lastFetchedEpoch < 0) {
+            withholdIfDiverged(checkedLeader, divergedPositions);
+            checkRange(checkedLeader, barrier);
+            return;
+        }
+        withheld = false;
+        barrier.addPart();
+        checkedLeader.findDivergence(lastFetchedEpoch, commonEnd -> {
+            if (!checkedLeader.isServing()) {
+                refuseAsNotServing();
+            } else if (commonEnd == null) {
+                setError(Errors.OFFSET_NOT_AVAILABLE);
+            } else if (commonEnd.offset() < fetchOffset) {
+                setLogBounds(checkedLeader);
+                divergence = commonEnd;
+                resultFinal = true;
+            } else {
+                checkRange(checkedLeader, barrier);
+            }
+            barrier.completePart();
+        });
+    }
+
+    /** Has the response copy {@code sizeBytes}, as just measured by {@link PartitionLog#measureCached}, from the cache. */
+    void selectCachedRecords(PartitionLog log, int sizeBytes) {
+        if (gaps.isEmpty()) {
+            recordBytes = sizeBytes;
+        } else {
+            holdRecords(Objects.requireNonNull(log.readCached(getOffset(), log.getHighWatermark(), sizeBytes)));
+        }
+    }
+
+    /** Omits gap batches, which would move a client's position into the gap. */
+    void holdRecords(ByteBuffer batches) {
+        heldBatches = gaps.isEmpty() ? batches : GapBatches.sliceBeforeGap(batches);
+        recordBytes = heldBatches.remaining();
+    }
+
+    void clearRecords() {
+        heldBatches = null;
+        recordBytes = 0;
+    }
+
+    void setError(Errors error) {
+        resultFinal = true;
+        errorCode = error.code();
+        highWatermark = -1;
+        lastStableOffset = -1;
+        logStartOffset = -1;
+        clearRecords();
+    }
+
+    /**
+     * Checks the leadership once more, since reading can take time, and sets the log's bounds. Returns whether the
+     * result tells the client anything new.
+     */
+    boolean completeResult(short version) {
+        countedBytes = 0;
+        PartitionLeader servingLeader = findServingLeader();
+        if (servingLeader != null) {
+            return setLogBounds(servingLeader) || recordBytes > 0;
+        }
+        if (errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code() || errorCode == Errors.FENCED_LEADER_EPOCH.code()) {
+            currentLeader = CurrentLeader.convertHint(context.leaders().findHint(findTopic(), partitionIndex));
+        }
+        errorCode = LegacyErrors.adaptFetchCode(errorCode, version);
+        return true;
+    }
+
+    @Override
+    protected void writeRecords(ByteBuffer target) {
+        if (heldBatches == null) {
+            Objects.requireNonNull(leader).getLog().copyCached(getOffset(), recordBytes, target);
+        } else {
+            target.put(heldBatches);
+            heldBatches = null;
+        }
+    }
+
+    @Override
+    public void handleCommit(PartitionLeader committedLeader) {
+        listener.handleCommit(this, committedLeader);
+    }
+
+    @Override
+    public void handleInterruption(PartitionLeader interruptedLeader) {
+        listener.handleInterruption(this);
+    }
+
+    @Override
+    public void handleLogStartChange(PartitionLeader changedLeader) {
+        listener.handleLogStartChange(this);
+    }
+
+    private @Nullable Topic findTopic() {
+        return topicKey.findTopic(context.getImage());
+    }
+
+    /** A client that names no leader epoch never validates its position, so it has nothing to wait for. */
+    private void withholdIfDiverged(PartitionLeader checkedLeader, DivergedPositions divergedPositions) {
+        withheld = currentLeaderEpoch >= 0
+                && gaps.isDiverged(fetchOffset)
+                && divergedPositions.recordFetch(checkedLeader.getPartitionId(), fetchOffset, checkedLeader.getEpoch());
+        if (withheld) {
+            checkedLeader.requestNextEpoch();
+        }
+    }
+
+    /** R10: default clients skip to the log end on OFFSET_OUT_OF_RANGE, so only a confirmed leader answers it. */
+    private void checkRange(PartitionLeader checkedLeader, CompletionBarrier barrier) {
+        if (!isOutOfRange(checkedLeader)) {
+            return;
+        }
+        barrier.addPart();
+        checkedLeader.confirmLeadership(confirmed -> {
+            if (!confirmed || !checkedLeader.isServing()) {
+                refuseAsNotServing();
+            } else if (isOutOfRange(checkedLeader)) {
+                setError(Errors.OFFSET_OUT_OF_RANGE);
+                setLogBounds(checkedLeader);
+            }
+            barrier.completePart();
+        });
+    }
+
+    /** H23: an offset above the high watermark is in range up to the log end, and nothing is out of range in a new epoch. */
+    private boolean isOutOfRange(PartitionLeader checkedLeader) {
+        PartitionLog log = checkedLeader.getLog();
+        long offset = getOffset();
+        return offset < log.getLogStartOffset()
+                || (offset > log.getHighWatermark()
+                        && offset > Math.max(log.getLogEndOffset(), gaps.getMinRecordOffset())
+                        && checkedLeader.isEpochCommitted());
+    }
+
+    /** Returns whether they differ from those of the previous response. */
+    private boolean setLogBounds(PartitionLeader servingLeader) {
+        long latestOffset = servingLeader.getLatestOffset();
+        long stableOffset = servingLeader.getLastStableOffset();
+        long earliestOffset = servingLeader.getEarliestOffset();
+        boolean changed =
+                latestOffset != highWatermark || stableOffset != lastStableOffset || earliestOffset != logStartOffset;
+        highWatermark = latestOffset;
+        lastStableOffset = stableOffset;
+        logStartOffset = earliestOffset;
+        return changed;
+    }
+
+    private void refuseAsNotServing() {
+        setError(context.leaders().explainRefusal(findTopic(), partitionIndex, currentLeaderEpoch));
+    }
+}

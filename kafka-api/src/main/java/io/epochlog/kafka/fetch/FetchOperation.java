@@ -1,0 +1,171 @@
+package io.epochlog.kafka.fetch;
+
+import io.epochlog.kafka.codec.FetchRequestReader;
+import io.epochlog.kafka.common.CompletionBarrier;
+import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ConsumerState;
+import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.Session;
+import io.epochlog.replication.PartitionLeader;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Fetch requests of one connection, one at a time. A request updates the {@link FetchSession}, passes {@link
+ * FetchCursor#checkPosition}, and waits in the {@link LongPoll} and then in the response queue. Its records are selected
+ * when it leaves that queue. Confined to the state thread.
+ */
+final class FetchOperation implements ConsumerState.FetchState, FetchCursor.Listener {
+    private static final long MAX_WAIT_MS = 30_000;
+
+    /**
+     * A consumer that looked up a position is about to add a partition to its requests, as after a failover, and cannot
+     * until its long poll returns. For this long after a lookup, polls last {@link #WAIT_AFTER_LOOKUP_MS} at most.
+     */
+    private static final long LOOKUP_WINDOW_MS = 100;
+
+    private static final long WAIT_AFTER_LOOKUP_MS = 20;
+
+    private final BrokerContext context;
+    private final FetchHandler handler;
+    private final Session connection;
+    private final FetchSession session;
+    private final LongPoll longPoll;
+    private final RecordSelector selector;
+    private final CompletionBarrier positionChecks = new CompletionBarrier(this::startWait);
+    private final Runnable wakeUpTask;
+    private final Runnable responseBuilder = this::buildResponse;
+    private @Nullable Exchange exchange;
+    private int maxWaitMs;
+    private int minBytes;
+    private int maxBytes;
+    private long responseMs = -1;
+    private long minRoundTripMs = Long.MAX_VALUE;
+
+    FetchOperation(BrokerContext context, FetchHandler handler, Session connection) {
+        this.context = context;
+        this.handler = handler;
+        this.connection = connection;
+        Runnable enqueueTask = this::enqueueResponse;
+        session = new FetchSession(context, this);
+        longPoll = new LongPoll(context, enqueueTask);
+        selector = new RecordSelector(context.budget().diskReads(), enqueueTask);
+        wakeUpTask = longPoll::endWait;
+    }
+
+    void startRequest(Exchange newExchange, FetchRequestReader request) {
+        exchange = newExchange;
+        maxWaitMs = request.getMaxWaitMs();
+        minBytes = request.getMinBytes();
+        maxBytes = Math.clamp(request.getMaxBytes(), 1, context.settings().maxFetchBytes());
+        Errors sessionError = session.applyRequest(request);
+        if (sessionError != Errors.NONE) {
+            refuseSession(sessionError);
+        } else if (resolveLeaders()) {
+            checkPositions();
+        } else {
+            context.refresher().refreshImage(_ -> {
+                resolveLeaders();
+                checkPositions();
+            });
+        }
+    }
+
+    @Override
+    public void handleCommit(FetchCursor cursor, PartitionLeader leader) {
+        session.markPending(cursor);
+        longPoll.handleCommit(cursor, leader);
+    }
+
+    @Override
+    public void handleInterruption(FetchCursor cursor) {
+        session.markPending(cursor);
+        longPoll.endWait();
+    }
+
+    @Override
+    public void handleLogStartChange(FetchCursor cursor) {
+        session.markPending(cursor);
+    }
+
+    @Override
+    public void handleClose() {
+        longPoll.cancelWait();
+        selector.releaseDiskReads();
+        session.closeSession();
+    }
+
+    /** Returns false if the client may know later metadata than this broker. */
+    private boolean resolveLeaders() {
+        List<FetchCursor> cursors = session.getPendingCursors();
+        boolean imageSufficient = true;
+        for (int index = 0; index < cursors.size(); index++) {
+            cursors.get(index).resolveLeader();
+            imageSufficient &= !cursors.get(index).isClientAhead();
+        }
+        return imageSufficient;
+    }
+
+    private void checkPositions() {
+        List<FetchCursor> cursors = session.getPendingCursors();
+        positionChecks.resetParts();
+        for (int index = 0; index < cursors.size(); index++) {
+            cursors.get(index)
+                    .checkPosition(positionChecks, connection.getConsumerState().getDivergedPositions());
+        }
+        positionChecks.completePart();
+    }
+
+    private void startWait() {
+        if (connection.isClosed()) {
+            return;
+        }
+        long nowMs = context.getLoop().getMonotonicMs();
+        if (responseMs >= 0) {
+            minRoundTripMs = Math.min(minRoundTripMs, nowMs - responseMs);
+            handler.getCongestionDetector().recordQueueingDelay(nowMs - responseMs - minRoundTripMs);
+        }
+        long waitLimitMs = connection.getConsumerState().getPositionLookupMs() > nowMs - LOOKUP_WINDOW_MS
+                ? WAIT_AFTER_LOOKUP_MS
+                : MAX_WAIT_MS;
+        Objects.requireNonNull(exchange).setWakeUpTask(wakeUpTask);
+        longPoll.startWait(
+                session.getPendingCursors(),
+                minBytes,
+                nowMs,
+                connection.isLongPollBlockingRequests() ? 0 : Math.min(maxWaitMs, waitLimitMs));
+    }
+
+    private void enqueueResponse() {
+        Objects.requireNonNull(exchange).deferResponse(responseBuilder);
+    }
+
+    private void buildResponse() {
+        if (session.needsAuthorization()) {
+            refuseSession(Errors.FETCH_SESSION_ID_NOT_FOUND);
+            return;
+        }
+        long recordBytes = selector.selectRecords(
+                session.getPendingCursors(), context.budget().limitFetchBytes(maxBytes));
+        if (recordBytes != RecordSelector.READING) {
+            responseMs = context.getLoop().getMonotonicMs();
+            longPoll.recordResponse(recordBytes);
+            handler.sendResponse(takeExchange(), session, recordBytes);
+        }
+    }
+
+    private void refuseSession(Errors error) {
+        selector.releaseDiskReads();
+        session.closeSession();
+        takeExchange().sendResponse(new FetchResponseData().setErrorCode(error.code()));
+    }
+
+    private Exchange takeExchange() {
+        Exchange current = Objects.requireNonNull(exchange);
+        exchange = null;
+        return current;
+    }
+}

@@ -1,0 +1,87 @@
+package io.epochlog.kafka.fetch;
+
+import io.epochlog.runtime.MemoryAccount;
+import io.epochlog.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the committed records of one connection's Fetch responses, up to a size but at least one batch. It starts at
+ * the first partition that the previous response had no space for, so that none starves. Confined to the state thread.
+ */
+final class RecordSelector {
+    /** The result of {@link #selectRecords} when it has started disk reads. */
+    static final int READING = -1;
+
+    private final MemoryAccount diskReads;
+    private final Runnable onReadCompletion;
+    private @Nullable FetchCursor resumeCursor;
+    private @Nullable ColdReader coldReader;
+
+    RecordSelector(MemoryAccount diskReads, Runnable onReadCompletion) {
+        this.diskReads = diskReads;
+        this.onReadCompletion = onReadCompletion;
+    }
+
+    /**
+     * Returns the size of the records that {@code cursors} now stand for, which must be written before the log changes.
+     * After {@link #READING}, the caller repeats the call once {@code onReadCompletion} has run.
+     */
+    long selectRecords(List<FetchCursor> cursors, int maxBytes) {
+        long totalBytes = coldReader == null
+                ? 0
+                : cursors.stream().mapToLong(FetchCursor::getRecordBytes).sum();
+        int startIndex = resumeCursor == null ? 0 : Math.max(0, cursors.indexOf(resumeCursor));
+        FetchCursor firstOmitted = null;
+        for (int count = 0; count < cursors.size(); count++) {
+            FetchCursor cursor = getWrapped(cursors, startIndex + count);
+            PartitionLog log = cursor.getRecordBytes() > 0 ? null : cursor.findReadableLog();
+            if (log == null) {
+                continue;
+            }
+            int freeBytes = (int) Math.max(0, maxBytes - totalBytes);
+            int sizeBytes = log.measureCached(
+                    cursor.getOffset(), log.getHighWatermark(), Math.min(cursor.getMaxBytes(), freeBytes));
+            if (sizeBytes < 0 && coldReader == null && freeBytes > maxBytes / 2) {
+                startDiskReads(cursors, startIndex, freeBytes);
+                return READING;
+            }
+            if (sizeBytes > 0 && (totalBytes == 0 || sizeBytes <= freeBytes)) {
+                cursor.selectCachedRecords(log, sizeBytes);
+                totalBytes += sizeBytes;
+            } else if (firstOmitted == null) {
+                firstOmitted = cursor;
+            }
+        }
+        resumeCursor = firstOmitted;
+        releaseDiskReads();
+        return totalBytes;
+    }
+
+    void releaseDiskReads() {
+        if (coldReader != null) {
+            coldReader.closeReader();
+            coldReader = null;
+        }
+    }
+
+    /** Cached records are selected again afterwards, because the cache can evict them meanwhile. */
+    private void startDiskReads(List<FetchCursor> cursors, int startIndex, int freeBytes) {
+        List<FetchCursor> uncachedCursors = new ArrayList<>();
+        for (int count = 0; count < cursors.size(); count++) {
+            FetchCursor cursor = getWrapped(cursors, startIndex + count);
+            cursor.clearRecords();
+            PartitionLog log = cursor.findReadableLog();
+            if (log != null && log.measureCached(cursor.getOffset(), log.getHighWatermark(), 1) < 0) {
+                uncachedCursors.add(cursor);
+            }
+        }
+        coldReader = new ColdReader(diskReads, uncachedCursors, freeBytes, onReadCompletion);
+        coldReader.startReads();
+    }
+
+    private static FetchCursor getWrapped(List<FetchCursor> cursors, int index) {
+        return cursors.get(index < cursors.size() ? index : index - cursors.size());
+    }
+}

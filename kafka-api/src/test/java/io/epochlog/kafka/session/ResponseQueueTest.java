@@ -1,0 +1,99 @@
+package io.epochlog.kafka.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.kafka.Requests;
+import io.epochlog.kafka.TestClient;
+import io.epochlog.kafka.TestCluster;
+import io.epochlog.metadata.Topic;
+import io.epochlog.storage.StorageSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Consumers fetch again as soon as they have a response, and the transport takes one response at a time. */
+class ResponseQueueTest {
+    private static final int SMALL_PARTITION = 0;
+    private static final int LARGE_PARTITION = 1;
+
+    private final TestCluster cluster = new TestCluster(KafkaApiSettings.DEFAULTS, StorageSettings.DEFAULTS);
+    private final Topic topic = cluster.createTopic("events", 2);
+    private final List<String> servedConsumers = new ArrayList<>();
+    private final Queue<Runnable> retryTasks = new ArrayDeque<>();
+    private boolean transportBehind = true;
+
+    @BeforeEach
+    void produceRecords() {
+        TestClient producer = cluster.connectClient(1);
+        producer.produceRecords(topic, LARGE_PARTITION, 0, 1, 500_000);
+        producer.produceRecords(topic, SMALL_PARTITION, 0, 1, 10);
+    }
+
+    @Test
+    void servesConnectionsInArrivalOrderWhateverTheirResponseSize() {
+        startConsumer("lagging", LARGE_PARTITION);
+        startConsumer("a", SMALL_PARTITION);
+        startConsumer("b", SMALL_PARTITION);
+        assertThat(servedConsumers).isEmpty();
+        resumeTransport(6);
+        assertThat(servedConsumers).containsExactly("lagging", "a", "b", "lagging", "a", "b");
+    }
+
+    @Test
+    void newRequestDoesNotOvertakeWaitingOne() {
+        startConsumer("waiting", SMALL_PARTITION);
+        transportBehind = false;
+        startConsumer("new", SMALL_PARTITION);
+        resumeTransport(1);
+        assertThat(servedConsumers).containsExactly("waiting");
+    }
+
+    @Test
+    void responseHasTheRecordsThatWereCommittedWhileItWasQueued() {
+        TestClient consumer = startConsumer("waiting", SMALL_PARTITION);
+        cluster.connectClient(1)
+                .sendRequest(Requests.createProduce(topic, SMALL_PARTITION, Requests.createBatch(1, 1, 10)));
+        cluster.simulation.runForMs(50);
+        resumeTransport(1);
+        assertThat(Requests.listOffsets(consumer.receiveFetchResults().getFirst()))
+                .containsExactly(0L, 1L);
+    }
+
+    @Test
+    void responseHasNoRecordsOfLeadershipThatEndedWhileItWasQueued() {
+        TestClient consumer = startConsumer("waiting", SMALL_PARTITION);
+        cluster.moveLeader(topic, SMALL_PARTITION, 2);
+        resumeTransport(1);
+        FetchResponseData.PartitionData result = consumer.receiveFetchResults().getFirst();
+        assertThat(result.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(Requests.listOffsets(result)).isEmpty();
+    }
+
+    private TestClient startConsumer(String name, int partitionIndex) {
+        TestClient consumer = cluster.connectClient(1);
+        Runnable fetchTask =
+                () -> consumer.sendRequest(Requests.createFetch(topic, Requests.createPosition(partitionIndex, 0)));
+        consumer.transportBehind = retryTask -> transportBehind && retryTasks.add(retryTask);
+        consumer.responseListener = () -> {
+            servedConsumers.add(name);
+            transportBehind = true;
+            fetchTask.run();
+        };
+        fetchTask.run();
+        cluster.simulation.runForMs(5);
+        return consumer;
+    }
+
+    private void resumeTransport(int repeatCount) {
+        for (int index = 0; index < repeatCount; index++) {
+            transportBehind = false;
+            cluster.getBroker(1).runtime().loop().execute(retryTasks.remove());
+            cluster.simulation.runForMs(50);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.epochlog.server.client;
+
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.security.TlsContext;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** A socket behind a Netty pipeline, which TLS and the transports other than epoll need. */
+final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements SocketIo {
+    private final IoLoop loop;
+    private final Channel channel;
+    private final Listener listener;
+
+    ChannelSocketIo(IoLoop loop, Channel channel, Listener listener) {
+        this.loop = loop;
+        this.channel = channel;
+        this.listener = listener;
+    }
+
+    @Override
+    public void registerSocket() {
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new ReadBufferAllocator(listener::getReadLimitBytes, loop::requestImmediatePoll));
+        channel.pipeline().addLast(this);
+        var _ = channel.closeFuture().addListener(_ -> loop.execute(listener::handleDisconnect));
+        var _ = loop.getNettyLoop().register(channel);
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    @Override
+    public void writeBytes(ByteBuffer bytes) {
+        int sizeBytes = bytes.remaining();
+        ChannelFuture write =
+                channel.writeAndFlush(Sockets.allocateBuffer(sizeBytes).writeBytes(bytes));
+        if (!write.isDone()) {
+            var _ = write.addListener(_ -> loop.execute(() -> listener.addUnsentBytes(-sizeBytes)));
+            listener.addUnsentBytes(sizeBytes);
+        }
+    }
+
+    @Override
+    public void closeSocket() {
+        Sockets.closeChannel(channel);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            listener.handleInput(input.internalNioBuffer(input.readerIndex(), input.readableBytes()));
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        String tlsFailure = TlsContext.describeFailure(cause);
+        if (tlsFailure != null) {
+            loop.runGuarded(() -> listener.handleTlsFailure(tlsFailure));
+        } else if (cause instanceof IOException) {
+            closeSocket();
+        } else {
+            loop.reportFailure(cause);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.epochlog.server.client;
+
+import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.server.loop.Sockets;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serialized responses for the sockets of one loop, in one direct buffer. The state thread fills it, and then passes it to
+ * that loop, which writes it. Reusable.
+ */
+final class ResponseBatch {
+    /** Holds the responses that one task of the response queue sends, unless they are large. */
+    private static final int OWN_BUFFER_BYTES = 1280 * 1024;
+
+    private final ByteBuffer ownBuffer = ByteBuffer.allocateDirect(OWN_BUFFER_BYTES);
+    private final List<ClientSocket> sockets = new ArrayList<>();
+    private final IntArrayList endPositions = new IntArrayList();
+    private ByteBuffer buffer = ownBuffer;
+
+    /** The memory of {@code buffer} while the batch has outgrown its own. */
+    private @Nullable ByteBuf pooledBuffer;
+
+    /** If {@code response} throws, the batch is unchanged. Consecutive responses to one socket share a write. */
+    void addResponse(ClientSocket socket, ResponseFrame response) {
+        int startPosition = endPositions.isEmpty() ? 0 : endPositions.topInt();
+        buffer.position(startPosition);
+        int maxSizeBytes = response.getMaxSizeBytes();
+        if (buffer.remaining() < maxSizeBytes) {
+            growBuffer(Math.max(Math.addExact(startPosition, maxSizeBytes), 2 * startPosition));
+        }
+        response.writeTo(buffer);
+        if (!sockets.isEmpty() && sockets.getLast().equals(socket)) {
+            endPositions.popInt();
+        } else {
+            sockets.add(socket);
+        }
+        endPositions.add(buffer.position());
+    }
+
+    /** Writes to the sockets, and empties the batch. */
+    void writeResponses() {
+        int startPosition = 0;
+        for (int index = 0; index < sockets.size(); index++) {
+            int endPosition = endPositions.getInt(index);
+            sockets.get(index).writeBytes(buffer.limit(endPosition).position(startPosition));
+            startPosition = endPosition;
+        }
+        sockets.clear();
+        endPositions.clear();
+        if (pooledBuffer != null) {
+            pooledBuffer.release();
+            pooledBuffer = null;
+            buffer = ownBuffer;
+        }
+        buffer.clear();
+    }
+
+    private void growBuffer(int capacityBytes) {
+        ByteBuf larger = Sockets.allocateBuffer(capacityBytes);
+        buffer = larger.nioBuffer(0, capacityBytes).put(buffer.flip());
+        if (pooledBuffer != null) {
+            pooledBuffer.release();
+        }
+        pooledBuffer = larger;
+    }
+}

@@ -1,0 +1,34 @@
+package io.epochlog.server.client;
+
+import java.nio.ByteBuffer;
+
+/** The reads and writes of one client socket. Confined to its loop. */
+interface SocketIo {
+    /** Starts reading. */
+    void registerSocket();
+
+    void setReading(boolean reading);
+
+    /** Sends the remaining bytes of the direct buffer {@code bytes}, and copies those that the socket does not take now. */
+    void writeBytes(ByteBuffer bytes);
+
+    /** Closes the socket without waiting for unsent bytes. */
+    void closeSocket();
+
+    /** The events of the socket. */
+    interface Listener {
+        /** Returns how many bytes the next read may take. */
+        int getReadLimitBytes();
+
+        /** {@code input} is valid only during the call. */
+        void handleInput(ByteBuffer input);
+
+        /** Reports bytes that had to be kept (positive), or that the socket has now taken (negative). */
+        void addUnsentBytes(int deltaBytes);
+
+        void handleTlsFailure(String description);
+
+        /** The client has closed or reset the connection. Never called inside a method of the socket. */
+        void handleDisconnect();
+    }
+}
