@@ -169,8 +169,10 @@ final class BrokerSession {
         proposals.forEach(proposal -> controller.getProposalHandler().handleProposal(batch, sender, proposal));
     }
 
+    /** A superseded process could otherwise drain its successor when it stops. A process that registers again resends. */
     private void queueRequest(BrokerMessage.Request message) {
-        if (identity == null) {
+        if (identity == null
+                || identity.incarnation() != controller.getCommittedState().getLastIncarnation(brokerId)) {
             return;
         }
         controller.getQueue().addOperation(batch -> {

@@ -142,6 +142,11 @@ final class FollowerProgress {
                 || lagMs > (syncing ? BACKPRESSURE_TIMEOUT_FACTOR * timeoutMs : timeoutMs);
     }
 
+    /** Returns whether the link is still delivering something large to the follower. */
+    boolean isReceiving(long nowMs) {
+        return subscription != null && subscription.getSession().isReceiving(nowMs);
+    }
+
     /** Keeps a follower that stalled as a member out of the ISR for a while, because each stall delays commits. */
     void delayRejoin(long untilMs) {
         rejoinMs = untilMs;

@@ -8,6 +8,7 @@ import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.replication.protocol.ReusableResponse;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.PacedTask;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -141,6 +142,7 @@ final class FollowerSession {
         private final PeerConnection connection;
         private final ClockExchange clockExchange;
         private final ReusableResponse response = new ReusableResponse();
+        private final BatchAssembler batchAssembler = new BatchAssembler();
         private final Set<Follower> requesters = new LinkedHashSet<>();
 
         private final List<FollowerMessage.Departure> departures = new ArrayList<>();
@@ -183,6 +185,19 @@ final class FollowerSession {
                 case LeaderMessage.Response _ -> throw new IllegalStateException("a Response was not decoded in place");
                 case LeaderMessage.Clock(ClockReading reading) -> clockExchange.handleReading(reading);
                 case LeaderMessage.SnapshotPart part -> handleSnapshotPart(part);
+                case LeaderMessage.BatchPart part -> handleBatchPart(part);
+            }
+        }
+
+        @Override
+        public void handlePartialMessage() {
+            long nowMs = context.clock().getActiveMs();
+            if (nowMs - lastReceiveMs >= ReplicationSettings.TICK_INTERVAL_MS) {
+                lastReceiveMs = nowMs;
+                lastContactMs = nowMs;
+                if (connection.getProtocolVersion() >= FeatureVersion.V2) {
+                    connection.sendMessage(FollowerMessage.CODEC, new FollowerMessage.Receiving());
+                }
             }
         }
 
@@ -227,6 +242,18 @@ final class FollowerSession {
                 fetchDue = true;
                 fetchTask.requestRun();
             });
+        }
+
+        private void handleBatchPart(LeaderMessage.BatchPart part) {
+            LeaderMessage.PartitionData data = part.data();
+            ByteBuffer batch = batchAssembler.addPart(part);
+            Follower follower = followers.get(data.handle());
+            if (batch != null && follower != null) {
+                PartitionEntry entry = response.addEntry(data.handle(), data.highWatermark(), data.logStartOffset());
+                entry.setBatches(batch, 0, batch.limit(), data.appendTimeMs());
+                follower.handleEntry(entry);
+                response.clearContent();
+            }
         }
 
         private void handleSnapshotPart(LeaderMessage.SnapshotPart part) {

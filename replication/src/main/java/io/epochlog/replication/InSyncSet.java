@@ -9,6 +9,7 @@ import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A leader's view of its ISR: the first ISR of the epoch (R3), later changes (R4) and the commit point (R5). */
 final class InSyncSet {
@@ -21,6 +22,7 @@ final class InSyncSet {
     private final List<FollowerProgress> followers = new ArrayList<>(2);
     private final int epoch;
     private PartitionState state;
+    private int minInSyncCount = MIN_RECORDED_COUNT;
 
     /** The version that the pending proposal names. It stays pending until the metadata shows a later one (R5). */
     private int proposalVersion = NO_PROPOSAL;
@@ -171,6 +173,7 @@ final class InSyncSet {
 
     /** R4: proposes the ISR of the followers that are alive and keeping up, but never one of fewer than two members. */
     void reviewMembers(int minInSyncCount, boolean leaderOverloaded) {
+        this.minInSyncCount = minInSyncCount;
         long nowMs = context.clock().getActiveMs();
         followers.removeIf(follower -> !follower.recorded && !follower.proposed && follower.getSubscription() == null);
         followers.forEach(follower -> reviewHealth(follower, nowMs, leaderOverloaded));
@@ -196,7 +199,8 @@ final class InSyncSet {
         } else if (proposalVersion == NO_PROPOSAL
                 && !(members.size() == state.isr().size() && members.containsAll(state.isr()))
                 // Followers that are lost together time out at different ticks, and the next leader needs them all.
-                && !areAllFollowersSilent(nowMs, context.settings().stallTimeoutMs() / 2)) {
+                && !(state.isr().containsAll(members)
+                        && isCutOff(nowMs, context.settings().stallTimeoutMs() / 2))) {
             followers.forEach(follower -> follower.proposed = members.contains(follower.getIdentity()));
             submitProposal(
                     new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members));
@@ -214,12 +218,27 @@ final class InSyncSet {
     }
 
     private void reviewHealth(FollowerProgress follower, long nowMs, boolean leaderOverloaded) {
-        boolean stalled = follower.isStalled(nowMs, context.settings().stallTimeoutMs(), leaderOverloaded)
+        boolean stalled = (follower.isStalled(nowMs, context.settings().stallTimeoutMs(), leaderOverloaded)
+                        && !isTransferAwaited(follower, nowMs, leaderOverloaded))
                 || (follower.isDiskFull() && follower.isBehind() && holdsEpochStart(follower));
         follower.healthy = !stalled && context.controller().getImage().isLive(follower.getIdentity());
         if (stalled && follower.isRequired()) {
             follower.delayRejoin(nowMs + REJOIN_DELAY_MS);
         }
+    }
+
+    /** Arriving bytes are progress, unless the commit can do without this follower because the others are faster. */
+    private boolean isTransferAwaited(FollowerProgress follower, long nowMs, boolean leaderOverloaded) {
+        return follower.isReceiving(nowMs)
+                && 1
+                                + followers.stream()
+                                        .filter(other -> other.isHealthyMember()
+                                                && !other.isStalled(
+                                                        nowMs,
+                                                        context.settings().stallTimeoutMs(),
+                                                        leaderOverloaded))
+                                        .count()
+                        < minInSyncCount;
     }
 
     /** R12: once every target replica is in sync, the others leave the ISR, so that they can leave the assignment. */
@@ -234,17 +253,26 @@ final class InSyncSet {
                                         && follower.getIdentity().brokerId() == brokerId));
     }
 
-    /** Asks for another leader when no follower is heard, although the controller hears a member. */
+    /** Asks for another leader when no member is heard, although the controller hears one. */
     private void requestHandOver(long nowMs) {
         MetadataImage image = context.controller().getImage();
-        if (areAllFollowersSilent(nowMs, context.settings().stallTimeoutMs() * 3 / 2)
+        if (isCutOff(nowMs, context.settings().stallTimeoutMs() * 3 / 2)
                 && followers.stream().anyMatch(follower -> follower.recorded && image.isLive(follower.getIdentity()))) {
             context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch(), false));
         }
     }
 
-    private boolean areAllFollowersSilent(long nowMs, long durationMs) {
-        return followers.stream().allMatch(follower -> follower.getSilenceMs(nowMs) > durationMs);
+    /**
+     * Returns whether the fault is probably this leader's: it hears no member, and misses either two or all followers. With
+     * one silent member and another follower that catches up, that member could do no better as the leader.
+     */
+    private boolean isCutOff(long nowMs, long durationMs) {
+        Predicate<FollowerProgress> isSilent = follower -> follower.getSilenceMs(nowMs) > durationMs;
+        List<FollowerProgress> liveMembers = followers.stream()
+                .filter(follower ->
+                        follower.recorded && context.controller().getImage().isLive(follower.getIdentity()))
+                .toList();
+        return (liveMembers.size() >= 2 ? liveMembers : followers).stream().allMatch(isSilent);
     }
 
     private boolean holdsEpochStart(FollowerProgress follower) {

@@ -42,6 +42,7 @@ final class LeaderSession {
     private final BrokerIncarnation follower;
     private final SendScheduler scheduler;
     private final ClockExchange clockExchange;
+    private final LargeBatchSender largeBatchSender;
     private final ReusableResponse response = new ReusableResponse();
     private final Consumer<ByteBuffer> responseEncoder;
     private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
@@ -56,6 +57,7 @@ final class LeaderSession {
     private long lastContactMs;
     private long lastSendMs;
     private long lastAcknowledgementMs;
+    private long lastReceivingMs = Long.MIN_VALUE / 2;
 
     /** When {@link #sendResponse} last ran, at most a tick ago. */
     private long lastFillMs;
@@ -67,6 +69,8 @@ final class LeaderSession {
         context = leaderSet.getContext();
         scheduler = new SendScheduler(leaderSet, response);
         clockExchange = new ClockExchange(context, connection);
+        largeBatchSender =
+                new LargeBatchSender(this, connection, context.settings().maxReadBytes());
         responseEncoder = target -> response.encodeMessage(target, connection.getProtocolVersion());
         lastContactMs = context.clock().getActiveMs();
         lastFillMs = lastContactMs;
@@ -79,6 +83,19 @@ final class LeaderSession {
 
     SendScheduler getScheduler() {
         return scheduler;
+    }
+
+    LargeBatchSender getLargeBatchSender() {
+        return largeBatchSender;
+    }
+
+    void recordReceiving() {
+        lastReceivingMs = context.clock().getActiveMs();
+    }
+
+    /** Returns whether the follower has recently received bytes of a message or batch that it cannot acknowledge yet. */
+    boolean isReceiving(long nowMs) {
+        return nowMs - lastReceivingMs <= context.settings().stallTimeoutMs();
     }
 
     long getLastContactMs() {
@@ -298,6 +315,8 @@ final class LeaderSession {
                 session.handleFetch(fetch);
             } else if (session != null && message instanceof FollowerMessage.Clock(ClockReading reading)) {
                 session.clockExchange.handleReading(reading);
+            } else if (session != null && message instanceof FollowerMessage.Receiving) {
+                session.recordReceiving();
             } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation)) {
                 openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation));
             } else {
@@ -318,7 +337,8 @@ final class LeaderSession {
         private void openSession(BrokerIncarnation follower) {
             LeaderSet leaderSet = leaderSetSource.get();
             if (leaderSet == null
-                    || follower.brokerId() == leaderSet.getContext().identity().brokerId()) {
+                    || follower.brokerId() == leaderSet.getContext().identity().brokerId()
+                    || leaderSet.isSuperseded(follower)) {
                 connection.close();
             } else {
                 session = new LeaderSession(leaderSet, connection, follower);

@@ -1,5 +1,7 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -179,6 +181,14 @@ final class LeaderSet {
             }
         }
         reviewWatchedLeaders();
+    }
+
+    /** A process that hears no controller can outlive its incarnation, and must not replace its successor's session. */
+    boolean isSuperseded(BrokerIncarnation follower) {
+        BrokerState broker = context.controller().getImage().findBroker(follower.brokerId());
+        LeaderSession session = sessions.get(follower.brokerId());
+        return (broker != null && broker.identity().incarnation() > follower.incarnation())
+                || (session != null && session.getFollower().incarnation() > follower.incarnation());
     }
 
     void addSession(LeaderSession session) {

@@ -2,6 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.replication.SendScheduler.SendQueue;
+import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.storage.AppendTime;
 import io.epochlog.storage.BatchHeader;
@@ -14,6 +15,7 @@ import io.epochlog.storage.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A follower's fetch of one partition in one epoch, on the leader: the cursor up to which the log has been sent. */
 final class Subscription {
@@ -179,6 +181,23 @@ final class Subscription {
         });
     }
 
+    LeaderMessage.PartitionData createPartData(ByteBuffer part, long appendTimeMs) {
+        return new LeaderMessage.PartitionData(
+                handle,
+                List.of(),
+                part,
+                log.getHighWatermark(),
+                leader.getLogStartForFollower(cursorOffset),
+                appendTimeMs);
+    }
+
+    void completeLargeBatch(long endOffset) {
+        cursorOffset = endOffset;
+        recordSentPosition();
+        requestBounds();
+        completeSend();
+    }
+
     void completeSend() {
         sendPending = false;
         reachedLogEnd = cursorEpoch == leader.getEpoch() && cursorOffset == log.getLogEndOffset();
@@ -208,6 +227,14 @@ final class Subscription {
             retryRead();
             return;
         }
+        if (session.getLargeBatchSender().isLarge(run.getSizeBytes())) {
+            sendLargeBatch(
+                    queue,
+                    run.getSizeBytes(),
+                    run.getAppendTimeMs(),
+                    target -> log.copyCached(cursorOffset, target.capacity(), target));
+            return;
+        }
         cursorOffset = run.getEndOffset();
         addEntry().setCachedBatches(log, run.getBaseOffset(), run.getSizeBytes(), run.getAppendTimeMs());
         queue.recordSent(run.getSizeBytes());
@@ -218,6 +245,10 @@ final class Subscription {
     private void sendBatches(SendQueue queue, ByteBuffer batches, List<AppendTime> appendTimes) {
         if (!batches.hasRemaining() || BatchHeader.getBaseOffset(batches, batches.position()) != cursorOffset) {
             retryRead();
+            return;
+        }
+        if (appendTimes.size() == 1 && session.getLargeBatchSender().isLarge(batches.remaining())) {
+            sendLargeBatch(queue, batches.remaining(), appendTimes.getFirst().timeMs(), target -> target.put(batches));
             return;
         }
         // R11: each run of equal stamps is one entry, so that the follower's records keep their age.
@@ -233,6 +264,23 @@ final class Subscription {
         }
         recordSentPosition();
         completeSend();
+    }
+
+    private void sendLargeBatch(SendQueue queue, int sizeBytes, long appendTimeMs, Consumer<ByteBuffer> copier) {
+        LargeBatchSender sender = session.getLargeBatchSender();
+        if (sender.isBusy()) {
+            // The batch is read again later, so that it holds no memory. The credit bounds how many wait.
+            queue.beginRead();
+            sender.awaitCompletion(() -> {
+                queue.endRead();
+                completeSend();
+            });
+            return;
+        }
+        ByteBuffer batch = ByteBuffer.allocate(sizeBytes);
+        copier.accept(batch);
+        queue.recordSent(sizeBytes);
+        sender.sendBatch(this, batch.flip(), appendTimeMs);
     }
 
     private void retryRead() {

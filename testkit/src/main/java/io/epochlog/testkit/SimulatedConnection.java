@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One end of a connection, with the segments that it has sent and that have not arrived. */
 final class SimulatedConnection implements PeerConnection {
     private static final byte POISON = (byte) 0xDB;
+    private static final long PARTIAL_DELIVERY_INTERVAL_NANOS = 50_000_000;
 
     private final Simulation simulation;
     private final SimulatedNetwork network;
@@ -149,7 +150,14 @@ final class SimulatedConnection implements PeerConnection {
         Segment next = inFlight.peek();
         if (next != null && remoteEnd != null && !deliveryScheduled) {
             deliveryScheduled = true;
-            simulation.scheduleNanos(next.arrivalNanos() - simulation.getNowNanos(), this::deliverSegment);
+            long nowNanos = simulation.getNowNanos();
+            long partialNanos =
+                    Math.max(nowNanos, next.arrivalNanos() - next.transferNanos()) + PARTIAL_DELIVERY_INTERVAL_NANOS;
+            if (partialNanos < next.arrivalNanos()) {
+                simulation.scheduleNanos(partialNanos - nowNanos, this::deliverPartialSegment);
+            } else {
+                simulation.scheduleNanos(next.arrivalNanos() - nowNanos, this::deliverSegment);
+            }
         }
     }
 
@@ -169,11 +177,27 @@ final class SimulatedConnection implements PeerConnection {
 
     private void enqueueSegment(@Nullable ByteBuffer message) {
         if (!blackholed) {
-            transferEndNanos = Math.max(transferEndNanos, simulation.getNowNanos())
-                    + network.computeTransferNanos(message == null ? 0 : message.remaining());
-            inFlight.add(new Segment(transferEndNanos + network.drawDelayNanos(), message));
+            long transferNanos = network.computeTransferNanos(message == null ? 0 : message.remaining());
+            transferEndNanos = Math.max(transferEndNanos, simulation.getNowNanos()) + transferNanos;
+            long delayNanos =
+                    network.drawDelayNanos() + network.drawRetransmissionNanos(getLocalNodeId(), remoteNodeId);
+            inFlight.add(new Segment(transferEndNanos + delayNanos, transferNanos, message));
             scheduleDelivery();
         }
+    }
+
+    private void deliverPartialSegment() {
+        deliveryScheduled = false;
+        if (inFlight.isEmpty() || network.isBlocked(getLocalNodeId(), remoteNodeId)) {
+            return;
+        }
+        SimulatedConnection receiver = Objects.requireNonNull(remoteEnd);
+        receiver.process.getStateLoop().execute(() -> {
+            if (!receiver.closed) {
+                Objects.requireNonNull(receiver.listener).handlePartialMessage();
+            }
+        });
+        scheduleDelivery();
     }
 
     private void deliverSegment() {
@@ -232,5 +256,6 @@ final class SimulatedConnection implements PeerConnection {
     }
 
     /** A message, or the end of the stream if {@code message} is null. */
-    private record Segment(long arrivalNanos, @Nullable ByteBuffer message) {}
+    private record Segment(
+            long arrivalNanos, long transferNanos, @Nullable ByteBuffer message) {}
 }

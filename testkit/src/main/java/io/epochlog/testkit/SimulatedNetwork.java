@@ -20,11 +20,15 @@ public final class SimulatedNetwork {
     /** Time after which a connection attempt that got no response ends as {@link CloseReason#CLOSED}. */
     public static final long CONNECT_TIMEOUT_MS = 3_000;
 
+    /** The minimum retransmission timeout of Linux. */
+    private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
+
     private final Simulation simulation;
     private final RandomGenerator random;
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<Link, Double> corruptionRates = new HashMap<>();
+    private final Map<Integer, Double> lossRates = new HashMap<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
     private long bytesPerSecond = Long.MAX_VALUE;
@@ -87,6 +91,11 @@ public final class SimulatedNetwork {
         corruptionRates.clear();
     }
 
+    /** Delays this fraction of the messages from and to {@code nodeId} by a retransmission timeout. */
+    public void setPacketLossRate(int nodeId, double rate) {
+        lossRates.put(nodeId, rate);
+    }
+
     public long getDeliveredMessageCount() {
         return deliveredMessageCount;
     }
@@ -136,6 +145,11 @@ public final class SimulatedNetwork {
 
     long drawDelayNanos() {
         return random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    long drawRetransmissionNanos(int sourceId, int targetId) {
+        double rate = lossRates.getOrDefault(sourceId, 0.0) + lossRates.getOrDefault(targetId, 0.0);
+        return rate > 0 && random.nextDouble() < rate ? RETRANSMISSION_TIMEOUT_NANOS : 0;
     }
 
     long computeTransferNanos(int sizeBytes) {

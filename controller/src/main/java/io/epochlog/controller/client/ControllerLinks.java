@@ -169,6 +169,11 @@ final class ControllerLinks {
         }
 
         @Override
+        public void handlePartialMessage() {
+            silentTicks = 0;
+        }
+
+        @Override
         public void handleClose(CloseReason reason) {
             connection = null;
             status = ControllerMessage.Status.STANDBY;

@@ -115,6 +115,11 @@ final class MetadataFetcher implements PeerListener {
         sendFetch();
     }
 
+    @Override
+    public void handlePartialMessage() {
+        stalledTicks = 0;
+    }
+
     private void applyChunk(ControllerMessage.SnapshotChunk chunk) {
         if (chunk.chunkIndex() != nextChunkIndex
                 || (nextChunkIndex > 0 && chunk.imageIndex() != partialSnapshot.getIndex())) {

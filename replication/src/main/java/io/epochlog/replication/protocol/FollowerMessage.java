@@ -45,6 +45,11 @@ public sealed interface FollowerMessage {
     @Since(2)
     record Clock(ClockReading reading) implements FollowerMessage {}
 
+    /** The bytes of a message that has taken longer than a tick keep arriving. At most once a tick. */
+    @WireTag(170)
+    @Since(2)
+    record Receiving() implements FollowerMessage {}
+
     /** The follower has left the handle's epoch; the highest that it knows is {@code knownEpoch}. */
     record Departure(int handle, int knownEpoch) {}
 

@@ -54,6 +54,14 @@ public sealed interface LeaderMessage {
     @Since(2)
     record Clock(ClockReading reading) implements LeaderMessage {}
 
+    /**
+     * The bytes of one large batch from {@code position} on, as the batches of {@code data}. Other messages can come between
+     * the parts. The last part takes effect like an entry of the next response. A part at position 0 ends an incomplete batch.
+     */
+    @WireTag(170)
+    @Since(2)
+    record BatchPart(PartitionData data, int position, int batchBytes) implements LeaderMessage {}
+
     /** For each epoch of a lookup, in order: the leader's largest epoch that is not above it, and where that ends. */
     record EpochAnswer(int handle, List<LogPosition> epochEnds) {}
 

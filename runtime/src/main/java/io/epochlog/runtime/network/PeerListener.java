@@ -10,5 +10,8 @@ public interface PeerListener {
      */
     void handleMessage(ByteBuffer message);
 
+    /** More bytes have arrived, and end inside a message. On a slow link they are the only sign of progress. */
+    default void handlePartialMessage() {}
+
     void handleClose(CloseReason reason);
 }

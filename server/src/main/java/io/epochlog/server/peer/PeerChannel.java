@@ -256,6 +256,9 @@ final class PeerChannel implements PeerConnection {
             while (framing != null && listener != null) {
                 ByteBuffer message = framing.readMessage(frames);
                 if (message == null) {
+                    if (frames.hasRemaining()) {
+                        listener.handlePartialMessage();
+                    }
                     return;
                 }
                 input.skipBytes(input.readableBytes() - frames.remaining());

@@ -32,14 +32,23 @@ final class ClusterScenario extends Scenario {
 
     /** Creates one partition per assignment. Broker A must come first in partition 0, and leads its epoch 1. */
     ClusterScenario(int brokerCount, List<List<Integer>> assignments) {
+        this(brokerCount, assignments, NodeSettings.FIXED_LEADERS, Map.of());
+    }
+
+    ClusterScenario(
+            int brokerCount,
+            List<List<Integer>> assignments,
+            NodeSettings settings,
+            Map<String, String> topicSettings) {
         super(1);
-        cluster = new SimulatedCluster(simulation, brokerCount, NodeSettings.FIXED_LEADERS);
+        cluster = new SimulatedCluster(simulation, brokerCount, settings);
         checker = new ReplicaChecker(cluster);
         checker.checkAllReplicas();
         cluster.startAllNodes();
         assertThat(callController(
                         A,
-                        new ControllerRequest.CreateTopic(TOPIC_ID, TOPIC_NAME, -1, -1, assignments, Map.of(), false)))
+                        new ControllerRequest.CreateTopic(
+                                TOPIC_ID, TOPIC_NAME, -1, -1, assignments, topicSettings, false)))
                 .isInstanceOf(ControllerReply.TopicCreated.class);
         waitUntil(cluster::isHealthy);
         awaitLeader(1, A);
