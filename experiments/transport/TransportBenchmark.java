@@ -98,11 +98,14 @@ final class TransportBenchmark {
     private record Echo(ClientConnection connection) implements ClientSession {
         @Override
         public Runnable decodeRequest(ByteBuffer frame) {
-            return () -> connection.send(new Response(frame));
+            return () -> {
+                connection.send(new Response(frame));
+                connection.flushResponses();
+            };
         }
 
         @Override
-        public void handleWritabilityChange(boolean writable) {}
+        public void handleUnsentBytes(long sizeBytes) {}
 
         @Override
         public void handleClose() {}
@@ -110,7 +113,7 @@ final class TransportBenchmark {
 
     private record Response(ByteBuffer content) implements ResponseFrame {
         @Override
-        public int getSizeBytes() {
+        public int getMaxSizeBytes() {
             return FRAME_BYTES;
         }
 

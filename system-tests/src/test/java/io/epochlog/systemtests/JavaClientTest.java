@@ -11,6 +11,8 @@ import io.epochlog.systemtests.fixture.WireClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberDescription;
@@ -49,6 +51,21 @@ class JavaClientTest {
                     .isZero();
         }
         assertThat(clients.readTopic(topic)).extracting(LogRecord::value).containsExactly("new");
+    }
+
+    @Test
+    void consumerReadsThroughAFetchSessionAlsoAfterASeek() throws Exception {
+        String topic = clients.createTopic("fetch-session", 6);
+        LongSupplier incrementalCount = () -> IntStream.range(0, 3).mapToLong(brokerId -> CLUSTER.readMetric(brokerId, "kafka_incremental_fetch_responses_total")).sum();
+        long initialCount = incrementalCount.getAsLong();
+        try (KafkaConsumer<String, String> consumer = clients.createConsumer(Map.of("group.id", topic))) {
+            consumer.subscribe(List.of(topic));
+            List<LogRecord> acknowledged = clients.produceRecords(topic, 100);
+            assertThat(StockClients.pollRecords(consumer, 100)).isEqualTo(acknowledged);
+            consumer.seekToBeginning(consumer.assignment());
+            assertThat(StockClients.pollRecords(consumer, 100)).isEqualTo(acknowledged);
+        }
+        assertThat(incrementalCount.getAsLong()).isGreaterThan(initialCount);
     }
 
     @ParameterizedTest

@@ -235,24 +235,16 @@ final class ClientSocket implements SocketIo.Listener {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private void acceptRequest(ByteBuffer request, boolean withinBudget) {
         awaitingFirstRequest = false;
         if (admission == Admission.NEEDED) {
             admission = Admission.GRANTED; // A read that was already in progress has completed the request.
         }
-        boolean dispatchNow = withinBudget && queuedBytes == 0 && canDispatch();
-        boolean shared = request == owner.getRequestBuffer();
-        if (dispatchNow && shared && link.getSession().tryHandleInPlace(request)) {
-            return;
-        }
-        ByteBuffer ownRequest =
-                shared ? ByteBuffer.allocate(request.remaining()).put(request).flip() : request;
-        if (dispatchNow) {
-            dispatchRequest(ownRequest);
+        if (withinBudget && queuedBytes == 0 && canDispatch()) {
+            dispatchRequest(request);
         } else {
-            requests.add(ownRequest);
-            queuedBytes += ownRequest.capacity() + REQUEST_OVERHEAD_BYTES;
+            queuedBytes += request.remaining() + REQUEST_OVERHEAD_BYTES;
+            requests.add(owner.detachRequest(request));
         }
     }
 
@@ -263,7 +255,7 @@ final class ClientSocket implements SocketIo.Listener {
         long endBytes = Math.max(0, queuedBytes - MAX_BYTES_PER_TASK);
         for (int count = 0; count < MAX_REQUESTS_PER_TASK && queuedBytes > endBytes && canDispatch(); count++) {
             ByteBuffer request = requests.remove();
-            queuedBytes -= request.capacity() + REQUEST_OVERHEAD_BYTES;
+            queuedBytes -= request.remaining() + REQUEST_OVERHEAD_BYTES;
             dispatchRequest(request);
         }
         dispatchScheduled = false;
@@ -271,9 +263,12 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     private void dispatchRequest(ByteBuffer request) {
+        if (request.remaining() <= owner.getRequestBuffer().capacity() && link.getSession().tryHandleInPlace(request)) {
+            return;
+        }
         Runnable task;
         try {
-            task = link.getSession().decodeRequest(request);
+            task = link.getSession().decodeRequest(owner.detachRequest(request));
         } catch (RuntimeException failure) {
             // Decoding changes no state outside this connection, so its failure need not stop the process.
             LOGGER.debug("Request decoding failed", failure);

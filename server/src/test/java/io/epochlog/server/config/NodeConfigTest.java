@@ -58,6 +58,11 @@ class NodeConfigTest {
     }
 
     @Test
+    void acceptsKeyOfEarlierReleaseThatHasNoEffect() throws IOException {
+        assertThat(readConfig(BROKER + "fetch.pacing.response.rate=12000").getEntries()).isEqualTo(readConfig(BROKER).getEntries());
+    }
+
+    @Test
     void replacesOnlyConfiguredComponentsOfModuleSettings() throws IOException {
         NodeConfig config = readConfig(BROKER + "fetch.max.pacing.ms=7");
 
