@@ -56,7 +56,9 @@ class JavaClientTest {
     @Test
     void consumerReadsThroughAFetchSessionAlsoAfterASeek() throws Exception {
         String topic = clients.createTopic("fetch-session", 6);
-        LongSupplier incrementalCount = () -> IntStream.range(0, 3).mapToLong(brokerId -> CLUSTER.readMetric(brokerId, "kafka_incremental_fetch_responses_total")).sum();
+        LongSupplier incrementalCount = () -> IntStream.range(0, 3)
+                .mapToLong(brokerId -> CLUSTER.readMetric(brokerId, "kafka_incremental_fetch_responses_total"))
+                .sum();
         long initialCount = incrementalCount.getAsLong();
         try (KafkaConsumer<String, String> consumer = clients.createConsumer(Map.of("group.id", topic))) {
             consumer.subscribe(List.of(topic));

@@ -78,7 +78,9 @@ final class ClientLoop {
     /** Returns {@code request}, or a copy if it lies in the {@link #getRequestBuffer request buffer}. */
     @SuppressWarnings("ReferenceEquality")
     ByteBuffer detachRequest(ByteBuffer request) {
-        return request == requestBuffer ? ByteBuffer.allocate(request.remaining()).put(request).flip() : request;
+        return request == requestBuffer
+                ? ByteBuffer.allocate(request.remaining()).put(request).flip()
+                : request;
     }
 
     /** Any thread may call this. {@code channel} is not registered, and has its TLS handler, if any. */

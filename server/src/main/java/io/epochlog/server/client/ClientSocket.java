@@ -263,7 +263,8 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     private void dispatchRequest(ByteBuffer request) {
-        if (request.remaining() <= owner.getRequestBuffer().capacity() && link.getSession().tryHandleInPlace(request)) {
+        if (request.remaining() <= owner.getRequestBuffer().capacity()
+                && link.getSession().tryHandleInPlace(request)) {
             return;
         }
         Runnable task;

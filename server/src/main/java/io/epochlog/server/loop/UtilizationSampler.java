@@ -1,20 +1,37 @@
 package io.epochlog.server.loop;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.epochlog.runtime.BatchingDelay;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Drives a broker's {@link BatchingDelay} with the CPU time of its busiest loop. Confined to the state thread. */
 public final class UtilizationSampler {
-    /** Leaves a single core enough for the disk, group and JVM threads, and the loops enough to absorb a burst. */
-    private static final double TARGET_UTILIZATION = 0.62;
+    /** Leaves a loop enough time to absorb a burst. */
+    private static final double MAX_LOOP_UTILIZATION = 0.65;
+
+    /** Below this, a delay saves too little to be worth its latency, whatever a scrub or the JIT compiler uses. */
+    private static final double MIN_LOOP_UTILIZATION = 0.4;
+
+    /** The target over all cores. On one core, the disk, group and JVM threads thus lower the loop's target. */
+    private static final double PROCESS_UTILIZATION = 0.72;
+
+    /** Averages the other threads over about a second, since the process's CPU time has a resolution of 10 ms. */
+    private static final double SMOOTHING_FACTOR = 0.05;
 
     private static final long SAMPLE_INTERVAL_MS = 50;
 
     private final BatchingDelay delay;
     private final List<IoLoop> loops;
     private final long[] cpuTimesNanos;
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final int coreCount = system.getAvailableProcessors();
+    private long processTimeNanos = system.getProcessCpuTime();
     private long sampleNanos;
+
+    /** The cores that all threads except the busiest loop use. */
+    private double otherUtilization;
 
     private UtilizationSampler(BatchingDelay delay, List<IoLoop> loops) {
         this.delay = delay;
@@ -40,7 +57,14 @@ public final class UtilizationSampler {
             cpuTimesNanos[index] = cpuTimeNanos;
         }
         long nowNanos = System.nanoTime();
-        delay.addExcessCpuNanos(maxUsedNanos - (long) (TARGET_UTILIZATION * (nowNanos - sampleNanos)));
+        long elapsedNanos = nowNanos - sampleNanos;
+        long processUsedNanos = system.getProcessCpuTime() - processTimeNanos;
+        processTimeNanos += processUsedNanos;
+        otherUtilization += SMOOTHING_FACTOR
+                * (Math.min(coreCount, (double) (processUsedNanos - maxUsedNanos) / elapsedNanos) - otherUtilization);
+        double targetUtilization = Math.clamp(
+                PROCESS_UTILIZATION * coreCount - otherUtilization, MIN_LOOP_UTILIZATION, MAX_LOOP_UTILIZATION);
+        delay.addExcessCpuNanos(maxUsedNanos - (long) (targetUtilization * elapsedNanos));
         sampleNanos = nowNanos;
     }
 }

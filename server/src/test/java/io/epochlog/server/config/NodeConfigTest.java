@@ -59,7 +59,8 @@ class NodeConfigTest {
 
     @Test
     void acceptsKeyOfEarlierReleaseThatHasNoEffect() throws IOException {
-        assertThat(readConfig(BROKER + "fetch.pacing.response.rate=12000").getEntries()).isEqualTo(readConfig(BROKER).getEntries());
+        assertThat(readConfig(BROKER + "fetch.pacing.response.rate=12000").getEntries())
+                .isEqualTo(readConfig(BROKER).getEntries());
     }
 
     @Test
