@@ -56,6 +56,8 @@ final class AppendQueue {
      * false, and the caller uses {@link #submitBatch}.
      */
     boolean appendIfReady(ByteBuffer batch, AppendCallback callback) {
+long producerId = BatchHeader.getProducerId(batch, batch.position());
+leader.getLog().prefetchAppend(producerId);
         boolean nothingWaits = waitingBatches.isEmpty()
                 && !loadingProducer
                 && comparisons.isEmpty()
@@ -68,8 +70,7 @@ final class AppendQueue {
         long baseOffset = leader.getLog().getLogEndOffset();
         writeBatch(batch, nowMs);
         AcknowledgementQueue.Node node = acknowledgements.addNode(
-                callback,
-                BatchHeader.getProducerId(batch, batch.position()),
+                callback, producerId,
                 leader.getLog().getLogEndOffset(),
                 nowMs);
         node.setResult(Status.COMMITTED, baseOffset, false);

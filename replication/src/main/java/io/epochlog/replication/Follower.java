@@ -88,6 +88,13 @@ final class Follower implements Role {
         }
     }
 
+/** See {@link PartitionLog#prefetchAppend}. The entry is not validated yet. */
+void prefetchEntry(PartitionEntry entry) {
+if (entry.hasBatches()) {
+log.prefetchAppend(entry.getFirstProducerId());
+}
+}
+
     void handleEntry(PartitionEntry entry) {
         if (!(phase instanceof Fetching)) {
             throw createPhaseError("records");

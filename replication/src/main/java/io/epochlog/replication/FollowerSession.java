@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import java.util.function.BiConsumer;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionState;
@@ -218,13 +219,8 @@ final class FollowerSession {
                     follower.handleAnswer(answer.epochEnds());
                 }
             }
-            for (int index = 0; index < response.getEntryCount(); index++) {
-                PartitionEntry entry = response.getEntry(index);
-                Follower follower = followers.get(entry.getHandle());
-                if (follower != null) {
-                    follower.handleEntry(entry);
-                }
-            }
+            visitEntries(Follower::prefetchEntry);
+visitEntries(Follower::handleEntry);
             acknowledgeWhenDurable(++responseCount, response.getLiveBytes(), response.getCatchUpBytes());
             if (response.getProbeSequence() != probeSequence) {
                 probeSequence = response.getProbeSequence();
@@ -232,6 +228,16 @@ final class FollowerSession {
                 fetchTask.requestRun();
             }
         }
+
+private void visitEntries(BiConsumer<Follower, PartitionEntry> visitor) {
+for (int index = 0; index < response.getEntryCount(); index++) {
+PartitionEntry entry = response.getEntry(index);
+Follower follower = followers.get(entry.getHandle());
+if (follower != null) {
+visitor.accept(follower, entry);
+}
+}
+}
 
         /** R5: a response is acknowledged only once it is durable. */
         private void acknowledgeWhenDurable(long responseNumber, long liveBytes, long catchUpBytes) {
