@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import java.util.ArrayList;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.replication.SequencePolicy.Decision;
@@ -148,7 +149,7 @@ leader.getLog().prefetchAppend(producerId);
 
     void failAll(Status waitingStatus, Status appendedStatus) {
         List<AcknowledgementQueue.Node> appended = acknowledgements.removeAll();
-        List<WaitingBatch> waiting = comparisons.removeArrivedBefore(Long.MAX_VALUE);
+        List<WaitingBatch> waiting = new ArrayList<>(comparisons.removeArrivedBefore(Long.MAX_VALUE));
         waiting.addAll(waitingBatches);
         waitingBatches.clear();
         policy.clearRefusals();

@@ -89,7 +89,7 @@ return capacity == 0 ? 0 : fields[base] + fields[base + FIELD_COUNT - 1];
 
     /** Returns the runs of equal stamps, from the batch that contains {@code offset} to {@code limitOffset}. */
     List<AppendTime> listAppendTimes(long offset, long limitOffset) {
-        List<AppendTime> runs = new ArrayList<>(1);
+        List<AppendTime> runs = new ArrayList<>();
         int endIndex = findIndex(limitOffset);
         for (int index = findIndex(offset); index < endIndex; index++) {
             long timeMs = getField(index, APPEND_TIME);

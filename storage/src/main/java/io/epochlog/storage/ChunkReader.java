@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
@@ -91,7 +92,7 @@ final class ChunkReader {
                 chunk = FileIo.readOpenFile(file, path, buffer.reserveBytes(chunkSize), position);
             }
             return SegmentIndex.describeChunk(
-                    position, chunkSize, SegmentChunks.verifyChunk(chunk, salt, path, position));
+                    position, chunkSize, SegmentChunks.verifyChunk(chunk, salt, path, position), new WireWriter(0));
         } catch (DamagedDataException e) {
             return null;
         }

@@ -14,8 +14,8 @@ final class DiskThreads {
     private final List<Worker> writers = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
 
-    /** A thread, and the segment reader and buffer that only it uses. */
-    record Worker(EventLoop thread, SegmentReader segmentReader, AlignedBuffer writeBuffer) {}
+    /** A thread, and the segment reader and buffers that only it uses. */
+    record Worker(EventLoop thread, SegmentReader segmentReader, FlushBuffers flushBuffers) {}
 
     /** A reader thread's queue, and the segment reader that only its tasks use. */
     record Reader(ReadQueue queue, SegmentReader segmentReader) {}
@@ -24,7 +24,7 @@ final class DiskThreads {
         Function<String, Worker> startWorker = name -> new Worker(
                 runtime.threads().startBackgroundLoop(name),
                 new SegmentReader(runtime.disk(), metrics.indexRebuilds, List.of()),
-                new AlignedBuffer(runtime.disk()));
+                new FlushBuffers(runtime.disk()));
         walThread = runtime.threads().startLoop("wal");
         maintenanceWorker = startWorker.apply("storage-maintenance");
         for (int index = 0; index < settings.writerThreadCount(); index++) {

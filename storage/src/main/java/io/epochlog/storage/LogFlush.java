@@ -131,7 +131,7 @@ final class LogFlush {
         for (int index = 0; index < source.batches().getCount(); ) {
             Segment segment = createSegment(source, index);
             prepareDirectory(segment);
-            SegmentAppender appender = new SegmentAppender(context, worker.writeBuffer(), partitionId, segment, source);
+            SegmentAppender appender = new SegmentAppender(context, worker.flushBuffers(), partitionId, segment, source);
             if (!confirmed) {
                 appender.invalidateChecksums();
             }
@@ -196,7 +196,7 @@ final class LogFlush {
         Segment segment = extending ? log.segments().getLast() : createSegment(source, firstIndex);
         prepareDirectory(segment);
         List<EpochEntry> epochs = new ArrayList<>(log.batchEpochs());
-        SegmentAppender appender = new SegmentAppender(context, worker.writeBuffer(), partitionId, segment, source);
+        SegmentAppender appender = new SegmentAppender(context, worker.flushBuffers(), partitionId, segment, source);
         int index = appender.appendBatches(firstIndex, policy.getFullSizeBytes(), epochs);
         unsyncedPaths.add(segment.getPath(partitionId));
         List<Segment> segments = extending

@@ -28,7 +28,7 @@ final class SegmentAppender {
     private static final int MAX_PREALLOCATED_CHUNK_COUNT = 16;
 
     private final StoreContext context;
-    private final AlignedBuffer writeBuffer;
+    private final FlushBuffers buffers;
     private final PartitionId partitionId;
     private final Source source;
     private final SegmentIndex.Builder indexBuilder;
@@ -60,14 +60,14 @@ final class SegmentAppender {
     }
 
     SegmentAppender(
-            StoreContext context, AlignedBuffer writeBuffer, PartitionId partitionId, Segment segment, Source source) {
+            StoreContext context, FlushBuffers buffers, PartitionId partitionId, Segment segment, Source source) {
         this.context = context;
-        this.writeBuffer = writeBuffer;
+        this.buffers = buffers;
         this.partitionId = partitionId;
         this.segment = segment;
         this.source = source;
-        indexBuilder = SegmentIndex.Builder.createForAppend(segment);
-        buffer = writeBuffer.reserveBytes(context.settings().cacheBlockBytes());
+        indexBuilder = SegmentIndex.Builder.createForAppend(segment, buffers.indexEntries().reset());
+        buffer = buffers.chunks().reserveBytes(context.settings().cacheBlockBytes());
     }
 
     /** Makes all later chunks fail their checksums, for batches that no read may return before a repair confirms them. */
@@ -170,7 +170,7 @@ final class SegmentAppender {
         if (invalidatesChecksums) {
             SegmentChunks.invalidateChecksum(chunk);
         }
-        SegmentIndex.Entry entry = SegmentIndex.describeChunk(segment.sizeBytes(), chunk.capacity(), content);
+        SegmentIndex.Entry entry = SegmentIndex.describeChunk(segment.sizeBytes(), chunk.capacity(), content, buffers.producerFields().reset());
         indexBuilder.addEntry(entry);
         segment = segment.addChunk(entry, List.copyOf(extentIds), indexBuilder, extendMarks(appendTimes, endIndex));
         return content;
@@ -198,7 +198,7 @@ final class SegmentAppender {
     private ByteBuffer reserveChunk(DiskFile file, int chunkSize) throws IOException {
         if (chunkSize > buffer.remaining()) {
             writeBuffered(file);
-            buffer = writeBuffer.reserveBytes(
+            buffer = buffers.chunks().reserveBytes(
                     Math.max(chunkSize, context.settings().cacheBlockBytes()));
         }
         ByteBuffer chunk = buffer.slice(buffer.position(), chunkSize);

@@ -96,29 +96,30 @@ final class SegmentIndex {
 
     /** Encodes consecutive entries, and their part of the summary. */
     static final class Builder {
-        private final List<ByteBuffer> parts = new ArrayList<>();
+        private final WireWriter writer;
         private final IndexCursor start;
         private final int formatVersion;
         private final IndexSummary summary;
         private IndexCursor end;
         private long maxTimestampMs;
 
-        /** Returns a builder for the entries that follow the last of {@code segment}. */
-        static Builder createForAppend(Segment segment) {
+        /** Returns a builder for the entries that follow the last of {@code segment}. It uses the empty {@code writer}. */
+static Builder createForAppend(Segment segment, WireWriter writer) {
             SegmentDetails details = segment.details();
             return new Builder(
                     segment,
                     segment.indexEnd(),
                     details == null ? IndexCursor.START : details.summaryEnd(),
-                    segment.maxTimestampMs());
+                    segment.maxTimestampMs(), writer);
         }
 
         /** Returns a builder for the entries from {@code start}. Its summary is valid only if those are all entries. */
         static Builder createForRebuild(Segment segment, IndexCursor start) {
-            return new Builder(segment, start, IndexCursor.START, Long.MIN_VALUE);
+            return new Builder(segment, start, IndexCursor.START, Long.MIN_VALUE, new WireWriter(0));
         }
 
-        private Builder(Segment segment, IndexCursor start, IndexCursor summaryStart, long maxTimestampMs) {
+        private Builder(Segment segment, IndexCursor start, IndexCursor summaryStart, long maxTimestampMs, WireWriter writer) {
+this.writer = writer;
             SegmentDetails details = segment.details();
             // An index in format 1 is a single page.
             summary = new IndexSummary(summaryStart, details == null ? Integer.MAX_VALUE : details.indexPageBytes());
@@ -127,18 +128,15 @@ final class SegmentIndex {
             this.start = start;
             end = start;
             if (start.position() == 0) {
-                addPart(
-                        ByteBuffer.allocate(FILE_HEADER_BYTES)
-                                .putInt(MAGIC)
-                                .putInt(formatVersion)
-                                .flip(),
-                        0);
+                writer.skipBytes(FILE_HEADER_BYTES).toBuffer().putInt(MAGIC).putInt(formatVersion);
+end = new IndexCursor(FILE_HEADER_BYTES, 0);
             }
         }
 
         void addEntry(Entry entry) {
             int entryPosition = end.position();
-            WireWriter writer = new WireWriter(64 + entry.producerFields().remaining())
+            int headerPosition = writer.getSize();
+writer.skipBytes(ENTRY_HEADER_BYTES)
                     .writeLong(entry.position())
                     .writeLong(entry.referenced() ? -entry.batchBytes() : entry.batchBytes())
                     .writeLong(entry.baseOffset())
@@ -148,15 +146,10 @@ final class SegmentIndex {
             if (formatVersion > 1) {
                 writer.writeLong(entry.sizeBytes()).writeLong(entry.appendTimeMs());
             }
-            ByteBuffer body = writer.toBuffer();
+            ByteBuffer body = writer.toBuffer().position(headerPosition + ENTRY_HEADER_BYTES);
             int checksum = FileIo.computeChecksum(end.checksum(), body);
-            addPart(
-                    ByteBuffer.allocate(ENTRY_HEADER_BYTES)
-                            .putInt(body.remaining())
-                            .putInt(checksum)
-                            .flip(),
-                    checksum);
-            addPart(body, checksum);
+            body.putInt(headerPosition, body.remaining()).putInt(headerPosition + Integer.BYTES, checksum);
+end = new IndexCursor(start.position() + writer.getSize(), checksum);
             maxTimestampMs = Math.max(maxTimestampMs, entry.maxTimestampMs());
             summary.addEntry(
                     entryPosition,
@@ -172,19 +165,16 @@ final class SegmentIndex {
         }
 
         void writeTo(DiskFile file) throws IOException {
-            file.write(FileIo.concatenateBuffers(parts), start.position());
+            file.write(writer.toBuffer(), start.position());
         }
 
-        private void addPart(ByteBuffer part, int checksum) {
-            parts.add(part);
-            end = new IndexCursor(end.position() + part.remaining(), checksum);
-        }
+        
     }
 
-    static Entry describeChunk(int chunkPosition, int chunkSize, ChunkContent content) {
+    /** The result refers to the bytes that this writes to the empty {@code fields}. */
+static Entry describeChunk(int chunkPosition, int chunkSize, ChunkContent content, WireWriter fields) {
         ByteBuffer batches = content.bytes();
         int batchBytes = 0;
-        WireWriter fields = new WireWriter(64 + batches.limit() / 64);
         long baseOffset = BatchHeader.getBaseOffset(batches, content.getFirstPosition());
         long endOffset = baseOffset;
         long maxTimestampMs = Long.MIN_VALUE;

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
@@ -129,7 +130,7 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
             Segment segment = POLICY.createSegment(
                     fileId, previous.getEndOffset(), createMark(startBytes).appendTimeMs());
             SegmentList segments = previous.getSegmentList().appendSegment(segment);
-            SegmentIndex.Builder index = SegmentIndex.Builder.createForAppend(segment);
+            SegmentIndex.Builder index = SegmentIndex.Builder.createForAppend(segment, new WireWriter(0));
             long endBytes = startBytes;
             do {
                 segment = appendChunk(segment, index, endBytes);

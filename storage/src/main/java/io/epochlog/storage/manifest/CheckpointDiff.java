@@ -1,5 +1,6 @@
 package io.epochlog.storage.manifest;
 
+import java.util.ArrayList;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.Checkpoint;
 import io.epochlog.storage.LogImage;
@@ -61,13 +62,19 @@ final class CheckpointDiff {
         SegmentList previousSegments = previous == null
                 ? SegmentList.copyOf(List.of())
                 : previous.storedLog().getSegmentList();
-        previousSegments.listSegmentsNotIn(segments).stream()
-                .map(Segment::baseOffset)
-                .filter(baseOffset -> segments.findByBaseOffset(baseOffset) == null)
-                .gather(Gatherers.windowFixed(MAX_SEGMENTS_PER_RECORD))
-                .forEach(baseOffsets -> output.accept(new ManifestRecord.RemoveSegments(partitionId, baseOffsets)));
-        segments.listSegmentsNotIn(previousSegments).stream()
-                .gather(Gatherers.windowFixed(MAX_SEGMENTS_PER_RECORD))
-                .forEach(changed -> output.accept(new ManifestRecord.PutSegments(partitionId, changed)));
+        List<Long> removedOffsets = new ArrayList<>();
+for (Segment segment : previousSegments.listSegmentsNotIn(segments)) {
+if (segments.findByBaseOffset(segment.baseOffset()) == null) {
+removedOffsets.add(segment.baseOffset());
+}
+}
+splitList(removedOffsets, part -> output.accept(new ManifestRecord.RemoveSegments(partitionId, part)));
+splitList(segments.listSegmentsNotIn(previousSegments), part -> output.accept(new ManifestRecord.PutSegments(partitionId, part)));
+}
+
+private static <T> void splitList(List<T> elements, Consumer<List<T>> output) {
+for (int index = 0; index < elements.size(); index += MAX_SEGMENTS_PER_RECORD) {
+output.accept(elements.subList(index, Math.min(elements.size(), index + MAX_SEGMENTS_PER_RECORD)));
+}
     }
 }

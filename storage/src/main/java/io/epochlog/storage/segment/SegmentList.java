@@ -1,5 +1,6 @@
 package io.epochlog.storage.segment;
 
+import java.util.ArrayList;
 import io.epochlog.storage.Search;
 import io.epochlog.storage.Segment;
 import java.util.AbstractList;
@@ -83,16 +84,25 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
     public List<Segment> listSegmentsNotIn(SegmentList other) {
         int commonStart = Math.clamp(other.startIndex, startIndex, endIndex);
         int commonEnd = shared == other.shared ? Math.clamp(other.endIndex, commonStart, endIndex) : commonStart;
-        return Stream.concat(
-                        subList(0, commonStart - startIndex).stream(), subList(commonEnd - startIndex, size()).stream())
-                .filter(segment -> !Objects.equals(segment, other.findByBaseOffset(segment.baseOffset())))
-                .toList();
+        List<Segment> result = new ArrayList<>(1);
+addSegmentsNotIn(other, 0, commonStart - startIndex, result);
+addSegmentsNotIn(other, commonEnd - startIndex, size(), result);
+return result;
     }
 
     public @Nullable Segment findByBaseOffset(long baseOffset) {
         int index = Search.countPrefix(size(), candidate -> get(candidate).baseOffset() < baseOffset);
         return index < size() && get(index).baseOffset() == baseOffset ? get(index) : null;
     }
+
+private void addSegmentsNotIn(SegmentList other, int fromIndex, int toIndex, List<Segment> result) {
+for (int index = fromIndex; index < toIndex; index++) {
+Segment segment = get(index);
+if (!segment.equals(other.findByBaseOffset(segment.baseOffset()))) {
+result.add(segment);
+}
+}
+}
 
     private static SegmentList allocateList(List<Segment> segments) {
         if (segments.isEmpty()) {
