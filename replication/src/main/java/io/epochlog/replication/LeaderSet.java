@@ -62,7 +62,7 @@ final class LeaderSet {
         this.context = context;
         refresher = new MetadataRefresher(context.controller());
         retention = new RetentionTask(context, refresher);
-        sendTask = new PacedTask(context.getLoop(), context.settings().sendIntervalNanos(), this::sendResponses);
+        sendTask = new PacedTask(context.getLoop(), this::computeSendIntervalNanos, this::sendResponses);
         throttle = new ReassignmentThrottle(
                 context.getLoop(),
                 () -> context.controller().getImage().getReassignmentThrottle(),
@@ -242,8 +242,6 @@ final class LeaderSet {
         if (context.store().isBacklogged() || context.store().getWalStallMs() >= SLOW_SYNC_MS) {
             overloadEndMs = context.clock().getActiveMs() + OVERLOAD_EXPIRY_MS;
         }
-        int tickMultiple = Math.clamp(Math.ceilDiv(sessions.size(), SESSIONS_PER_SEND_INTERVAL), 1, MAX_TICK_MULTIPLE);
-        sendTask.setIntervalNanos(tickMultiple * context.settings().sendIntervalNanos());
         List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
         long nowMs = context.clock().getActiveMs();
         retryMemory.expireStates(nowMs);
@@ -259,6 +257,11 @@ final class LeaderSet {
     private void reviewWatchedLeaders() {
         List.copyOf(watchedLeaders).forEach(Leader::reviewTimeouts);
     }
+
+private long computeSendIntervalNanos() {
+int tickMultiple = Math.clamp(Math.ceilDiv(sessions.size(), SESSIONS_PER_SEND_INTERVAL), 1, MAX_TICK_MULTIPLE);
+return tickMultiple * context.runtime().batchingDelay().getCommitIntervalNanos(context.settings().sendIntervalNanos());
+}
 
     private void sendResponses() {
         sessions.values().forEach(LeaderSession::sendResponse);

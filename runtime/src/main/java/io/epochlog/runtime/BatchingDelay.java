@@ -35,6 +35,11 @@ public final class BatchingDelay {
         return 2 * getPollIntervalNanos();
     }
 
+/** Returns the commit interval, but at most twice {@code configuredNanos}, as the keys that configure it specify. */
+public long getCommitIntervalNanos(long configuredNanos) {
+return Math.min(getCommitIntervalNanos(), 2 * configuredNanos);
+}
+
     /** Returns the period at which a loop without work polls its sockets. With 0, each event wakes it. */
     public long getPollIntervalNanos() {
         return delayNanos / POLL_INTERVALS_PER_DELAY / INTERVAL_STEP_NANOS * INTERVAL_STEP_NANOS;

@@ -10,27 +10,42 @@ import org.junit.jupiter.api.Test;
 class PacedTaskTest {
     private final ManualLoop loop = new ManualLoop();
     private final List<Long> runTimesNanos = new ArrayList<>();
-    private final PacedTask task = new PacedTask(loop, 100, () -> runTimesNanos.add(loop.nowNanos));
+    private long intervalNanos = 100;
+private final PacedTask task = new PacedTask(loop, () -> intervalNanos, () -> runTimesNanos.add(loop.nowNanos));
 
     @Test
-    void runsAtMultiplesOfTwiceTheIntervalAtPeak() {
+    void runsAtMultiplesOfTheIntervalUnderLoad() {
         for (long requestNanos = 0; requestNanos < 1_650; requestNanos++) {
             loop.advanceTo(requestNanos);
             task.requestRun();
             task.requestRun();
         }
-        assertThat(runTimesNanos).endsWith(800L, 1_000L, 1_200L, 1_400L, 1_600L);
+        assertThat(runTimesNanos).endsWith(1_200L, 1_300L, 1_400L, 1_500L, 1_600L);
     }
 
     @Test
-    void runsAtOnceWhenIdleAndAtQuarterIntervalsWhenQuiet() {
+    void runsAtOnceAfterAnIdleInterval() {
         for (long requestNanos : List.of(30L, 30L, 40L, 45L, 60L, 730L)) {
             loop.advanceTo(requestNanos);
             task.requestRun();
         }
         loop.advanceTo(1_000);
-        assertThat(runTimesNanos).containsExactly(30L, 50L, 75L, 730L);
+        assertThat(runTimesNanos).containsExactly(30L, 100L, 730L);
     }
+
+@Test
+void stopsWaitingOnceTheIntervalIsZero() {
+task.requestRun();
+loop.advanceTo(10);
+intervalNanos = 0;
+for (long requestNanos : List.of(20L, 110L, 115L)) {
+loop.advanceTo(requestNanos);
+task.requestRun();
+}
+loop.advanceTo(1_000);
+
+assertThat(runTimesNanos).containsExactly(0L, 100L, 110L, 115L);
+}
 
     @Test
     void neverRunsInsideRequest() {

@@ -52,7 +52,7 @@ public final class WalLogStore implements LogStore {
         DirectoryIdentity identity = DataDirectory.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
-                runtime.loop(),
+                runtime.loop(), runtime.batchingDelay(),
                 runtime.disk(),
                 settings,
                 new DiskThreads(runtime, settings, metrics),

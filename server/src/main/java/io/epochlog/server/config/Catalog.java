@@ -211,7 +211,7 @@ public final class Catalog {
                 "storage.commit.interval.ns",
                 "commitIntervalNanos",
                 createRange("nanoseconds", 0, 100_000_000),
-                "The tick of write-ahead log syncs. It varies with load from a quarter of this to twice this.");
+                "The tick of write-ahead log syncs. It follows the CPU utilization, from 0 to at most twice this.");
         storage.expose(
                 "storage.segment.bytes",
                 "segmentBytes",
@@ -257,7 +257,7 @@ public final class Catalog {
                 "replication.send.interval.ns",
                 "sendIntervalNanos",
                 createRange("nanoseconds", 0, 100_000_000),
-                "The tick on which a leader sends to its followers. It varies with load, and doubles above eight peers.");
+                "The tick on which a leader sends to its followers. It follows the CPU utilization, from 0 to at most twice this, and doubles above eight peers.");
         replication.expose(
                 "replication.stall.timeout.ms",
                 "stallTimeoutMs",
