@@ -12,7 +12,9 @@ import java.util.List;
  * one leader epoch. It is never reused in a session, so it carries the epoch (R1).
  */
 public sealed interface FollowerMessage {
-    Codec<FollowerMessage> CODEC = Codec.deriveFrom(FollowerMessage.class);
+    Codec<FollowerMessage> CODEC = new FetchCodec();
+
+int FETCH_TAG = 2;
 
     /** The first message, which binds the session to the follower's incarnation (R2). */
     @WireTag(1)
@@ -28,7 +30,7 @@ public sealed interface FollowerMessage {
      * @param probeSequence the latest probe that the follower has received
      * @param diskFull whether the follower takes only what an epoch needs to commit its start
      */
-    @WireTag(2)
+    @WireTag(FETCH_TAG)
     record Fetch(
             List<Departure> departures,
             List<EpochLookup> lookups,

@@ -92,10 +92,8 @@ public final class ReusableResponse {
     /** Writes the message at the position of {@code target}, and advances that. */
     public void encodeMessage(ByteBuffer target, int version) {
         WireWriter writer = new WireWriter(target, version);
-        writer.writeLong(LeaderMessage.RESPONSE_TAG).writeLong(answers.size());
-        for (EpochAnswer answer : answers) {
-            ANSWER_CODEC.write(writer, answer);
-        }
+        writer.writeLong(LeaderMessage.RESPONSE_TAG);
+ANSWER_CODEC.writeList(writer, answers);
         writer.writeLong(entryCount);
         for (int index = 0; index < entryCount; index++) {
             entries.get(index).writeTo(writer, target, version);
@@ -110,12 +108,10 @@ public final class ReusableResponse {
     public boolean decodeMessage(ByteBuffer message, int version) {
         clearContent();
         WireReader reader = new WireReader(message, version);
-        if (reader.readInt() != LeaderMessage.RESPONSE_TAG) {
+        if (!reader.skipIfNext(LeaderMessage.RESPONSE_TAG)) {
             return false;
         }
-        for (int count = reader.readCount(); count > 0; count--) {
-            answers.add(ANSWER_CODEC.read(reader));
-        }
+        answers.addAll(ANSWER_CODEC.readList(reader));
         ByteBuffer source = message.slice();
         for (int count = reader.readCount(); count > 0; count--) {
             addEmptyEntry().readFrom(reader, source, version);

@@ -106,22 +106,11 @@ final class DerivedCodecs {
     }
 
     private static Codec<Object> createCollectionCodec(Codec<Object> elementCodec, boolean isSet) {
-        return createCodec(
-                (writer, value) -> {
-                    Collection<?> elements = (Collection<?>) value;
-                    writer.writeLong(elements.size());
-                    for (Object element : elements) {
-                        elementCodec.write(writer, element);
-                    }
-                },
-                reader -> {
-                    List<Object> elements = new ArrayList<>();
-                    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-                        elements.add(elementCodec.read(reader));
-                    }
-                    return isSet ? Collections.unmodifiableSet(new LinkedHashSet<>(elements)) : List.copyOf(elements);
-                });
-    }
+return createCodec((writer, value) -> elementCodec.writeList(writer, (Collection<?>) value), reader -> {
+List<Object> elements = elementCodec.readList(reader);
+return isSet ? Collections.unmodifiableSet(new LinkedHashSet<>(elements)) : elements;
+});
+}
 
     private static Codec<Object> createMapCodec(Codec<Object> keyCodec, Codec<Object> valueCodec) {
         return createCodec(
