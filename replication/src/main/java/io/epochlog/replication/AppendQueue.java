@@ -1,6 +1,5 @@
 package io.epochlog.replication;
 
-import java.util.ArrayList;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.replication.SequencePolicy.Decision;
@@ -10,6 +9,7 @@ import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.SequenceCheck;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +57,8 @@ final class AppendQueue {
      * false, and the caller uses {@link #submitBatch}.
      */
     boolean appendIfReady(ByteBuffer batch, AppendCallback callback) {
-long producerId = BatchHeader.getProducerId(batch, batch.position());
-leader.getLog().prefetchAppend(producerId);
+        long producerId = BatchHeader.getProducerId(batch, batch.position());
+        leader.getLog().prefetchAppend(producerId);
         boolean nothingWaits = waitingBatches.isEmpty()
                 && !loadingProducer
                 && comparisons.isEmpty()
@@ -70,10 +70,8 @@ leader.getLog().prefetchAppend(producerId);
         leader.fillOffsetGap();
         long baseOffset = leader.getLog().getLogEndOffset();
         writeBatch(batch, nowMs);
-        AcknowledgementQueue.Node node = acknowledgements.addNode(
-                callback, producerId,
-                leader.getLog().getLogEndOffset(),
-                nowMs);
+        AcknowledgementQueue.Node node =
+                acknowledgements.addNode(callback, producerId, leader.getLog().getLogEndOffset(), nowMs);
         node.setResult(Status.COMMITTED, baseOffset, false);
         return true;
     }

@@ -75,9 +75,9 @@ final class ComparisonQueue {
 
     /** Removes the batches of each producer whose first one arrived before {@code timeMs}. The comparisons continue. */
     List<WaitingBatch> removeArrivedBefore(long timeMs) {
-if (isEmpty()) {
-return List.of();
-}
+        if (isEmpty()) {
+            return List.of();
+        }
         List<WaitingBatch> removed = new ArrayList<>();
         for (List<WaitingBatch> batches : batchesByProducerId.values()) {
             if (!batches.isEmpty() && batches.getFirst().arrivalMs() < timeMs) {

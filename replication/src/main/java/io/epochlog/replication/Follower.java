@@ -88,12 +88,12 @@ final class Follower implements Role {
         }
     }
 
-/** See {@link PartitionLog#prefetchAppend}. The entry is not validated yet. */
-void prefetchEntry(PartitionEntry entry) {
-if (entry.hasBatches()) {
-log.prefetchAppend(entry.getFirstProducerId());
-}
-}
+    /** See {@link PartitionLog#prefetchAppend}. The entry is not validated yet. */
+    void prefetchEntry(PartitionEntry entry) {
+        if (entry.hasBatches()) {
+            log.prefetchAppend(entry.getFirstProducerId());
+        }
+    }
 
     void handleEntry(PartitionEntry entry) {
         if (!(phase instanceof Fetching)) {

@@ -1,6 +1,5 @@
 package io.epochlog.replication;
 
-import java.util.function.BiConsumer;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionState;
@@ -28,6 +27,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -220,7 +220,7 @@ final class FollowerSession {
                 }
             }
             visitEntries(Follower::prefetchEntry);
-visitEntries(Follower::handleEntry);
+            visitEntries(Follower::handleEntry);
             acknowledgeWhenDurable(++responseCount, response.getLiveBytes(), response.getCatchUpBytes());
             if (response.getProbeSequence() != probeSequence) {
                 probeSequence = response.getProbeSequence();
@@ -229,15 +229,15 @@ visitEntries(Follower::handleEntry);
             }
         }
 
-private void visitEntries(BiConsumer<Follower, PartitionEntry> visitor) {
-for (int index = 0; index < response.getEntryCount(); index++) {
-PartitionEntry entry = response.getEntry(index);
-Follower follower = followers.get(entry.getHandle());
-if (follower != null) {
-visitor.accept(follower, entry);
-}
-}
-}
+        private void visitEntries(BiConsumer<Follower, PartitionEntry> visitor) {
+            for (int index = 0; index < response.getEntryCount(); index++) {
+                PartitionEntry entry = response.getEntry(index);
+                Follower follower = followers.get(entry.getHandle());
+                if (follower != null) {
+                    visitor.accept(follower, entry);
+                }
+            }
+        }
 
         /** R5: a response is acknowledged only once it is durable. */
         private void acknowledgeWhenDurable(long responseNumber, long liveBytes, long catchUpBytes) {

@@ -258,10 +258,13 @@ final class LeaderSet {
         List.copyOf(watchedLeaders).forEach(Leader::reviewTimeouts);
     }
 
-private long computeSendIntervalNanos() {
-int tickMultiple = Math.clamp(Math.ceilDiv(sessions.size(), SESSIONS_PER_SEND_INTERVAL), 1, MAX_TICK_MULTIPLE);
-return tickMultiple * context.runtime().batchingDelay().getCommitIntervalNanos(context.settings().sendIntervalNanos());
-}
+    private long computeSendIntervalNanos() {
+        int tickMultiple = Math.clamp(Math.ceilDiv(sessions.size(), SESSIONS_PER_SEND_INTERVAL), 1, MAX_TICK_MULTIPLE);
+        return tickMultiple
+                * context.runtime()
+                        .batchingDelay()
+                        .getCommitIntervalNanos(context.settings().sendIntervalNanos());
+    }
 
     private void sendResponses() {
         sessions.values().forEach(LeaderSession::sendResponse);

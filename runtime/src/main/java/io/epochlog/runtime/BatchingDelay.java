@@ -35,10 +35,10 @@ public final class BatchingDelay {
         return 2 * getPollIntervalNanos();
     }
 
-/** Returns the commit interval, but at most twice {@code configuredNanos}, as the keys that configure it specify. */
-public long getCommitIntervalNanos(long configuredNanos) {
-return Math.min(getCommitIntervalNanos(), 2 * configuredNanos);
-}
+    /** Returns the commit interval, but at most twice {@code configuredNanos}, as the keys that configure it specify. */
+    public long getCommitIntervalNanos(long configuredNanos) {
+        return Math.min(getCommitIntervalNanos(), 2 * configuredNanos);
+    }
 
     /** Returns the period at which a loop without work polls its sockets. With 0, each event wakes it. */
     public long getPollIntervalNanos() {

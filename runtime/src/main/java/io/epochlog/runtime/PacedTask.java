@@ -7,43 +7,43 @@ import java.util.function.LongSupplier;
  * loop is free; otherwise it runs at multiples of the interval, so that tasks with equal intervals share a wake-up.
  */
 public final class PacedTask {
-private final EventLoop loop;
-private final LongSupplier intervalNanos;
-private final Runnable task;
-private final Runnable runner = this::runTask;
-private long nextRunNanos;
-private boolean scheduled;
+    private final EventLoop loop;
+    private final LongSupplier intervalNanos;
+    private final Runnable task;
+    private final Runnable runner = this::runTask;
+    private long nextRunNanos;
+    private boolean scheduled;
 
-public PacedTask(EventLoop loop, long intervalNanos, Runnable task) {
-this(loop, () -> intervalNanos, task);
-}
+    public PacedTask(EventLoop loop, long intervalNanos, Runnable task) {
+        this(loop, () -> intervalNanos, task);
+    }
 
-/** Reads {@code intervalNanos} at each run. */
-public PacedTask(EventLoop loop, LongSupplier intervalNanos, Runnable task) {
-this.loop = loop;
-this.intervalNanos = intervalNanos;
-this.task = task;
-}
+    /** Reads {@code intervalNanos} at each run. */
+    public PacedTask(EventLoop loop, LongSupplier intervalNanos, Runnable task) {
+        this.loop = loop;
+        this.intervalNanos = intervalNanos;
+        this.task = task;
+    }
 
-public void requestRun() {
-if (scheduled) {
-return;
-}
-scheduled = true;
-long delayNanos = nextRunNanos - loop.getMonotonicNanos();
-if (delayNanos <= 0) {
-loop.execute(runner);
-} else {
-loop.scheduleNanos(delayNanos, runner);
-}
-}
+    public void requestRun() {
+        if (scheduled) {
+            return;
+        }
+        scheduled = true;
+        long delayNanos = nextRunNanos - loop.getMonotonicNanos();
+        if (delayNanos <= 0) {
+            loop.execute(runner);
+        } else {
+            loop.scheduleNanos(delayNanos, runner);
+        }
+    }
 
-private void runTask() {
-scheduled = false;
-long stepNanos = intervalNanos.getAsLong();
-if (stepNanos > 0) {
-nextRunNanos = (loop.getMonotonicNanos() / stepNanos + 1) * stepNanos;
-}
-task.run();
-}
+    private void runTask() {
+        scheduled = false;
+        long stepNanos = intervalNanos.getAsLong();
+        if (stepNanos > 0) {
+            nextRunNanos = (loop.getMonotonicNanos() / stepNanos + 1) * stepNanos;
+        }
+        task.run();
+    }
 }

@@ -11,7 +11,7 @@ class PacedTaskTest {
     private final ManualLoop loop = new ManualLoop();
     private final List<Long> runTimesNanos = new ArrayList<>();
     private long intervalNanos = 100;
-private final PacedTask task = new PacedTask(loop, () -> intervalNanos, () -> runTimesNanos.add(loop.nowNanos));
+    private final PacedTask task = new PacedTask(loop, () -> intervalNanos, () -> runTimesNanos.add(loop.nowNanos));
 
     @Test
     void runsAtMultiplesOfTheIntervalUnderLoad() {
@@ -33,19 +33,19 @@ private final PacedTask task = new PacedTask(loop, () -> intervalNanos, () -> ru
         assertThat(runTimesNanos).containsExactly(30L, 100L, 730L);
     }
 
-@Test
-void stopsWaitingOnceTheIntervalIsZero() {
-task.requestRun();
-loop.advanceTo(10);
-intervalNanos = 0;
-for (long requestNanos : List.of(20L, 110L, 115L)) {
-loop.advanceTo(requestNanos);
-task.requestRun();
-}
-loop.advanceTo(1_000);
+    @Test
+    void stopsWaitingOnceTheIntervalIsZero() {
+        task.requestRun();
+        loop.advanceTo(10);
+        intervalNanos = 0;
+        for (long requestNanos : List.of(20L, 110L, 115L)) {
+            loop.advanceTo(requestNanos);
+            task.requestRun();
+        }
+        loop.advanceTo(1_000);
 
-assertThat(runTimesNanos).containsExactly(0L, 100L, 110L, 115L);
-}
+        assertThat(runTimesNanos).containsExactly(0L, 100L, 110L, 115L);
+    }
 
     @Test
     void neverRunsInsideRequest() {

@@ -8,10 +8,6 @@ import java.util.Arrays;
  * addresses that the cache cannot evict meanwhile. A value may span blocks.
  */
 final class CacheView {
-private static final int CACHE_LINE_BYTES = 64;
-
-/** The CPU prefetches the rest of a longer copy itself. */
-private static final int MAX_PREFETCH_BYTES = 2048;
 
     private final long startAddress;
     private final int blockShift;
@@ -61,18 +57,6 @@ private static final int MAX_PREFETCH_BYTES = 2048;
             copied += count;
         }
     }
-
-/** Loads the start of a range into the CPU cache. */
-void prefetchBytes(long address, int length) {
-ByteBuffer block = getBlock(address);
-int startPosition = getBlockPosition(address);
-int endPosition = startPosition + getContiguousLength(address, address + Math.min(length, MAX_PREFETCH_BYTES));
-long sum = 0;
-for (int position = startPosition & -CACHE_LINE_BYTES; position < endPosition; position += CACHE_LINE_BYTES) {
-sum += block.get(position);
-}
-Prefetch.consumeValue(address + sum);
-}
 
     ByteBuffer copyBytes(long address, int length) {
         ByteBuffer copy = ByteBuffer.allocate(length);

@@ -46,11 +46,11 @@ final class CachedBatches {
         return endOffset;
     }
 
-/** Returns an arbitrary value, for {@link Prefetch}. */
-long readNextSlot() {
-int base = getSlot(count) * FIELD_COUNT;
-return capacity == 0 ? 0 : fields[base] + fields[base + FIELD_COUNT - 1];
-}
+    /** Returns an arbitrary value, for {@link Prefetch}. */
+    long readNextSlot() {
+        int base = getSlot(count) * FIELD_COUNT;
+        return capacity == 0 ? 0 : fields[base] + fields[base + FIELD_COUNT - 1];
+    }
 
     long getBaseOffset(int index) {
         return index == count ? endOffset : getField(index, BASE_OFFSET);
@@ -166,10 +166,7 @@ return capacity == 0 ? 0 : fields[base] + fields[base + FIELD_COUNT - 1];
     /** Copies the batches from {@code firstIndex} to before {@code endIndex} into {@code target}, from its index 0. */
     void copyBatches(CacheView view, int firstIndex, int endIndex, ByteBuffer target) {
         int position = 0;
-// The batches of a flush are seconds old and far apart, so each copy alone would wait for main memory.
-for (int index = firstIndex; index < endIndex; index++) {
-view.prefetchBytes(getAddress(index), getSizeBytes(index));
-}
+
         for (int index = firstIndex; index < endIndex; index++) {
             int sizeBytes = getSizeBytes(index);
             view.readBytes(getAddress(index), target, position, sizeBytes);

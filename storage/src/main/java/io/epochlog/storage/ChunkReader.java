@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.segment.IndexPage;

@@ -41,10 +41,10 @@ final class DurabilityTracker implements Runnable {
         return new LogPosition(durableEpoch, durableOffset);
     }
 
-/** Returns an arbitrary value, for {@link Prefetch}. */
-long readFirstField() {
-return pending[0];
-}
+    /** Returns an arbitrary value, for {@link Prefetch}. */
+    long readFirstField() {
+        return pending[0];
+    }
 
     /** Records that the last WAL entry brought the log to its current end position. */
     void recordEndPosition() {

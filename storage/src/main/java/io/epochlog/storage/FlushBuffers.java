@@ -10,7 +10,7 @@ import io.epochlog.runtime.disk.Disk;
  * @param indexEntries for the index entries of one {@link SegmentAppender}
  */
 record FlushBuffers(AlignedBuffer chunks, WireWriter producerFields, WireWriter indexEntries) {
-FlushBuffers(Disk disk) {
-this(new AlignedBuffer(disk), new WireWriter(0), new WireWriter(0));
-}
+    FlushBuffers(Disk disk) {
+        this(new AlignedBuffer(disk), new WireWriter(0), new WireWriter(0));
+    }
 }

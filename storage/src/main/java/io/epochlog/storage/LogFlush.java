@@ -131,7 +131,8 @@ final class LogFlush {
         for (int index = 0; index < source.batches().getCount(); ) {
             Segment segment = createSegment(source, index);
             prepareDirectory(segment);
-            SegmentAppender appender = new SegmentAppender(context, worker.flushBuffers(), partitionId, segment, source);
+            SegmentAppender appender =
+                    new SegmentAppender(context, worker.flushBuffers(), partitionId, segment, source);
             if (!confirmed) {
                 appender.invalidateChecksums();
             }

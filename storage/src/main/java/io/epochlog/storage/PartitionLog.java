@@ -67,11 +67,11 @@ public interface PartitionLog {
      */
     void append(ByteBuffer batches, long appendTimeMs);
 
-/**
- * Loads the memory that appending a batch of {@code producerId} will use, and has no other effect. Consecutive calls for
- * several logs overlap their CPU cache misses, which appends are too long to do (journal/replication-path.md).
- */
-void prefetchAppend(long producerId);
+    /**
+     * Loads the memory that appending a batch of {@code producerId} will use, and has no other effect. Consecutive calls for
+     * several logs overlap their CPU cache misses, which appends are too long to do (journal/replication-path.md).
+     */
+    void prefetchAppend(long producerId);
 
     /**
      * Removes, in one WAL entry, the history entries above {@code position.epoch()} and the records and producer state

@@ -91,10 +91,10 @@ final class ProducerTable {
         return mayBeSpilled(producerId) ? NOT_RESIDENT : NO_BATCHES;
     }
 
-/** Returns the content of the slot at which the search for {@code producerId} starts. */
-long readFirstSlot(long producerId) {
-return slots[(int) computeHash(producerId) & (slots.length - 2)];
-}
+    /** Returns the content of the slot at which the search for {@code producerId} starts. */
+    long readFirstSlot(long producerId) {
+        return slots[(int) computeHash(producerId) & (slots.length - 2)];
+    }
 
     void putState(long producerId, long state) {
         int slot = findSlot(producerId);

@@ -85,10 +85,10 @@ final class ProducerTracker {
         loadTableIfNeeded();
     }
 
-/** Returns an arbitrary value, for {@link Prefetch}. */
-long readTableSlot(long producerId) {
-return table.readFirstSlot(producerId);
-}
+    /** Returns an arbitrary value, for {@link Prefetch}. */
+    long readTableSlot(long producerId) {
+        return table.readFirstSlot(producerId);
+    }
 
     /** Call before the log is truncated to {@code offset}. */
     void prepareTruncation(long offset) {

@@ -66,7 +66,8 @@ final class SegmentAppender {
         this.partitionId = partitionId;
         this.segment = segment;
         this.source = source;
-        indexBuilder = SegmentIndex.Builder.createForAppend(segment, buffers.indexEntries().reset());
+        indexBuilder = SegmentIndex.Builder.createForAppend(
+                segment, buffers.indexEntries().reset());
         buffer = buffers.chunks().reserveBytes(context.settings().cacheBlockBytes());
     }
 
@@ -170,7 +171,11 @@ final class SegmentAppender {
         if (invalidatesChecksums) {
             SegmentChunks.invalidateChecksum(chunk);
         }
-        SegmentIndex.Entry entry = SegmentIndex.describeChunk(segment.sizeBytes(), chunk.capacity(), content, buffers.producerFields().reset());
+        SegmentIndex.Entry entry = SegmentIndex.describeChunk(
+                segment.sizeBytes(),
+                chunk.capacity(),
+                content,
+                buffers.producerFields().reset());
         indexBuilder.addEntry(entry);
         segment = segment.addChunk(entry, List.copyOf(extentIds), indexBuilder, extendMarks(appendTimes, endIndex));
         return content;
@@ -198,8 +203,8 @@ final class SegmentAppender {
     private ByteBuffer reserveChunk(DiskFile file, int chunkSize) throws IOException {
         if (chunkSize > buffer.remaining()) {
             writeBuffered(file);
-            buffer = buffers.chunks().reserveBytes(
-                    Math.max(chunkSize, context.settings().cacheBlockBytes()));
+            buffer = buffers.chunks()
+                    .reserveBytes(Math.max(chunkSize, context.settings().cacheBlockBytes()));
         }
         ByteBuffer chunk = buffer.slice(buffer.position(), chunkSize);
         buffer.position(buffer.position() + chunkSize);

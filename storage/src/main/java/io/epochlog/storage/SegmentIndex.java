@@ -104,13 +104,14 @@ final class SegmentIndex {
         private long maxTimestampMs;
 
         /** Returns a builder for the entries that follow the last of {@code segment}. It uses the empty {@code writer}. */
-static Builder createForAppend(Segment segment, WireWriter writer) {
+        static Builder createForAppend(Segment segment, WireWriter writer) {
             SegmentDetails details = segment.details();
             return new Builder(
                     segment,
                     segment.indexEnd(),
                     details == null ? IndexCursor.START : details.summaryEnd(),
-                    segment.maxTimestampMs(), writer);
+                    segment.maxTimestampMs(),
+                    writer);
         }
 
         /** Returns a builder for the entries from {@code start}. Its summary is valid only if those are all entries. */
@@ -118,8 +119,9 @@ static Builder createForAppend(Segment segment, WireWriter writer) {
             return new Builder(segment, start, IndexCursor.START, Long.MIN_VALUE, new WireWriter(0));
         }
 
-        private Builder(Segment segment, IndexCursor start, IndexCursor summaryStart, long maxTimestampMs, WireWriter writer) {
-this.writer = writer;
+        private Builder(
+                Segment segment, IndexCursor start, IndexCursor summaryStart, long maxTimestampMs, WireWriter writer) {
+            this.writer = writer;
             SegmentDetails details = segment.details();
             // An index in format 1 is a single page.
             summary = new IndexSummary(summaryStart, details == null ? Integer.MAX_VALUE : details.indexPageBytes());
@@ -129,14 +131,14 @@ this.writer = writer;
             end = start;
             if (start.position() == 0) {
                 writer.skipBytes(FILE_HEADER_BYTES).toBuffer().putInt(MAGIC).putInt(formatVersion);
-end = new IndexCursor(FILE_HEADER_BYTES, 0);
+                end = new IndexCursor(FILE_HEADER_BYTES, 0);
             }
         }
 
         void addEntry(Entry entry) {
             int entryPosition = end.position();
             int headerPosition = writer.getSize();
-writer.skipBytes(ENTRY_HEADER_BYTES)
+            writer.skipBytes(ENTRY_HEADER_BYTES)
                     .writeLong(entry.position())
                     .writeLong(entry.referenced() ? -entry.batchBytes() : entry.batchBytes())
                     .writeLong(entry.baseOffset())
@@ -149,7 +151,7 @@ writer.skipBytes(ENTRY_HEADER_BYTES)
             ByteBuffer body = writer.toBuffer().position(headerPosition + ENTRY_HEADER_BYTES);
             int checksum = FileIo.computeChecksum(end.checksum(), body);
             body.putInt(headerPosition, body.remaining()).putInt(headerPosition + Integer.BYTES, checksum);
-end = new IndexCursor(start.position() + writer.getSize(), checksum);
+            end = new IndexCursor(start.position() + writer.getSize(), checksum);
             maxTimestampMs = Math.max(maxTimestampMs, entry.maxTimestampMs());
             summary.addEntry(
                     entryPosition,
@@ -167,12 +169,10 @@ end = new IndexCursor(start.position() + writer.getSize(), checksum);
         void writeTo(DiskFile file) throws IOException {
             file.write(writer.toBuffer(), start.position());
         }
-
-        
     }
 
     /** The result refers to the bytes that this writes to the empty {@code fields}. */
-static Entry describeChunk(int chunkPosition, int chunkSize, ChunkContent content, WireWriter fields) {
+    static Entry describeChunk(int chunkPosition, int chunkSize, ChunkContent content, WireWriter fields) {
         ByteBuffer batches = content.bytes();
         int batchBytes = 0;
         long baseOffset = BatchHeader.getBaseOffset(batches, content.getFirstPosition());

@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.maintenance.ActiveFiles;
@@ -13,7 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /** What the parts of a running store share, and their way to run disk work. Call its methods on the state thread. */
 record StoreContext(
-        EventLoop loop, BatchingDelay batchingDelay, Disk disk,
+        EventLoop loop,
+        BatchingDelay batchingDelay,
+        Disk disk,
         StorageSettings settings,
         DiskThreads threads,
         StorageMetrics metrics,

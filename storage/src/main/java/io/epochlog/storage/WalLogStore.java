@@ -52,7 +52,8 @@ public final class WalLogStore implements LogStore {
         DirectoryIdentity identity = DataDirectory.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
-                runtime.loop(), runtime.batchingDelay(),
+                runtime.loop(),
+                runtime.batchingDelay(),
                 runtime.disk(),
                 settings,
                 new DiskThreads(runtime, settings, metrics),

@@ -119,10 +119,14 @@ final class WalPartitionLog implements PartitionLog {
         durability.recordEndPosition();
     }
 
-@Override
-public void prefetchAppend(long producerId) {
-Prefetch.consumeValue(log.getCachedBatches().readNextSlot() + producers.readTableSlot(producerId) + durability.readFirstField() + log.getHistory().getLastEpoch() + partitionId.topicId().getLeastSignificantBits());
-}
+    @Override
+    public void prefetchAppend(long producerId) {
+        Prefetch.consumeValue(log.getCachedBatches().readNextSlot()
+                + producers.readTableSlot(producerId)
+                + durability.readFirstField()
+                + log.getHistory().getLastEpoch()
+                + partitionId.topicId().getLeastSignificantBits());
+    }
 
     @Override
     public void truncate(LogPosition position, boolean quarantine, Runnable onApplied) {

@@ -63,7 +63,11 @@ final class WalWriter {
         this.files = files;
         this.salt = salt;
         this.onFrameDurable = onFrameDurable;
-        commitTask = new PacedTask(context.loop(), () -> context.batchingDelay().getCommitIntervalNanos(context.settings().commitIntervalNanos()), this::commitFrame);
+        commitTask = new PacedTask(
+                context.loop(),
+                () -> context.batchingDelay()
+                        .getCommitIntervalNanos(context.settings().commitIntervalNanos()),
+                this::commitFrame);
         durableCursor = start;
         endAddress = start.address();
         incarnation = start.incarnation();

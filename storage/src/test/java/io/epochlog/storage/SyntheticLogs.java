@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
+import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.segment.RetentionMarks;

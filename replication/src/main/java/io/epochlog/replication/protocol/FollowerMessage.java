@@ -14,7 +14,7 @@ import java.util.List;
 public sealed interface FollowerMessage {
     Codec<FollowerMessage> CODEC = new FetchCodec();
 
-int FETCH_TAG = 2;
+    int FETCH_TAG = 2;
 
     /** The first message, which binds the session to the follower's incarnation (R2). */
     @WireTag(1)

@@ -1,9 +1,9 @@
 package io.epochlog.replication.protocol;
 
-import io.epochlog.storage.BatchHeader;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
+import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -61,10 +61,12 @@ public final class PartitionEntry {
                 .position((int) batchStart);
     }
 
-/** Returns the producer ID in the first header of a decoded entry, if that header is complete. */
-public long getFirstProducerId() {
-return batchBytes < BatchHeader.SIZE_BYTES ? BatchHeader.NO_PRODUCER_ID : BatchHeader.getProducerId(getBatches(), (int) batchStart);
-}
+    /** Returns the producer ID in the first header of a decoded entry, if that header is complete. */
+    public long getFirstProducerId() {
+        return batchBytes < BatchHeader.SIZE_BYTES
+                ? BatchHeader.NO_PRODUCER_ID
+                : BatchHeader.getProducerId(getBatches(), (int) batchStart);
+    }
 
     public void setStartedEpochs(List<Integer> epochs) {
         startedEpochs = epochs;

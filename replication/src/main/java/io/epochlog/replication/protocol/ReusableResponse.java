@@ -93,7 +93,7 @@ public final class ReusableResponse {
     public void encodeMessage(ByteBuffer target, int version) {
         WireWriter writer = new WireWriter(target, version);
         writer.writeLong(LeaderMessage.RESPONSE_TAG);
-ANSWER_CODEC.writeList(writer, answers);
+        ANSWER_CODEC.writeList(writer, answers);
         writer.writeLong(entryCount);
         for (int index = 0; index < entryCount; index++) {
             entries.get(index).writeTo(writer, target, version);

@@ -1,9 +1,9 @@
 package io.epochlog.runtime.codec;
 
-import java.util.Collection;
-import java.util.ArrayList;
-import java.util.List;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 
 /** The binary form of a type. Implementations are thread-safe. */
 public interface Codec<T> {
@@ -29,21 +29,21 @@ public interface Codec<T> {
 
     T read(WireReader reader);
 
-/** Writes {@code values} like a {@code List} component. */
-default void writeList(WireWriter writer, Collection<? extends T> values) {
-writer.writeLong(values.size());
-for (T value : values) {
-write(writer, value);
-}
-}
+    /** Writes {@code values} like a {@code List} component. */
+    default void writeList(WireWriter writer, Collection<? extends T> values) {
+        writer.writeLong(values.size());
+        for (T value : values) {
+            write(writer, value);
+        }
+    }
 
-default List<T> readList(WireReader reader) {
-List<T> values = new ArrayList<>();
-for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-values.add(read(reader));
-}
-return List.copyOf(values);
-}
+    default List<T> readList(WireReader reader) {
+        List<T> values = new ArrayList<>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            values.add(read(reader));
+        }
+        return List.copyOf(values);
+    }
 
     default ByteBuffer encode(T value) {
         return encode(value, FIRST_VERSION);

@@ -5,7 +5,6 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -106,11 +105,11 @@ final class DerivedCodecs {
     }
 
     private static Codec<Object> createCollectionCodec(Codec<Object> elementCodec, boolean isSet) {
-return createCodec((writer, value) -> elementCodec.writeList(writer, (Collection<?>) value), reader -> {
-List<Object> elements = elementCodec.readList(reader);
-return isSet ? Collections.unmodifiableSet(new LinkedHashSet<>(elements)) : elements;
-});
-}
+        return createCodec((writer, value) -> elementCodec.writeList(writer, (Collection<?>) value), reader -> {
+            List<Object> elements = elementCodec.readList(reader);
+            return isSet ? Collections.unmodifiableSet(new LinkedHashSet<>(elements)) : elements;
+        });
+    }
 
     private static Codec<Object> createMapCodec(Codec<Object> keyCodec, Codec<Object> valueCodec) {
         return createCodec(

@@ -49,15 +49,15 @@ public final class WireReader {
         return readIndex(2) == 1;
     }
 
-/** Reads the next value only if it equals {@code expectedValue}, and returns whether it did. */
-public boolean skipIfNext(int expectedValue) {
-int position = buffer.position();
-if (readInt() == expectedValue) {
-return true;
-}
-buffer.position(position);
-return false;
-}
+    /** Reads the next value only if it equals {@code expectedValue}, and returns whether it did. */
+    public boolean skipIfNext(int expectedValue) {
+        int position = buffer.position();
+        if (readInt() == expectedValue) {
+            return true;
+        }
+        buffer.position(position);
+        return false;
+    }
 
     /** Reads a value from 0 to {@code limit - 1}. */
     public int readIndex(int limit) {

@@ -69,12 +69,12 @@ public final class WireWriter {
         return writeBytes(ByteBuffer.wrap(value.getBytes(StandardCharsets.UTF_8)));
     }
 
-/** Leaves {@code length} bytes for the caller to set through {@link #toBuffer}. */
-public WireWriter skipBytes(int length) {
-ensureCapacity(length);
-buffer.position(buffer.position() + length);
-return this;
-}
+    /** Leaves {@code length} bytes for the caller to set through {@link #toBuffer}. */
+    public WireWriter skipBytes(int length) {
+        ensureCapacity(length);
+        buffer.position(buffer.position() + length);
+        return this;
+    }
 
     public int getSize() {
         return buffer.position();

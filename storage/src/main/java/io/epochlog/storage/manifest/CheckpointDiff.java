@@ -1,6 +1,5 @@
 package io.epochlog.storage.manifest;
 
-import java.util.ArrayList;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.Checkpoint;
 import io.epochlog.storage.LogImage;
@@ -8,13 +7,13 @@ import io.epochlog.storage.ReleasedSegment;
 import io.epochlog.storage.Segment;
 import io.epochlog.storage.StoredLog;
 import io.epochlog.storage.segment.SegmentList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the manifest entry that turns one checkpoint into the next. {@link ManifestState} is its inverse. */
@@ -63,18 +62,20 @@ final class CheckpointDiff {
                 ? SegmentList.copyOf(List.of())
                 : previous.storedLog().getSegmentList();
         List<Long> removedOffsets = new ArrayList<>();
-for (Segment segment : previousSegments.listSegmentsNotIn(segments)) {
-if (segments.findByBaseOffset(segment.baseOffset()) == null) {
-removedOffsets.add(segment.baseOffset());
-}
-}
-splitList(removedOffsets, part -> output.accept(new ManifestRecord.RemoveSegments(partitionId, part)));
-splitList(segments.listSegmentsNotIn(previousSegments), part -> output.accept(new ManifestRecord.PutSegments(partitionId, part)));
-}
+        for (Segment segment : previousSegments.listSegmentsNotIn(segments)) {
+            if (segments.findByBaseOffset(segment.baseOffset()) == null) {
+                removedOffsets.add(segment.baseOffset());
+            }
+        }
+        splitList(removedOffsets, part -> output.accept(new ManifestRecord.RemoveSegments(partitionId, part)));
+        splitList(
+                segments.listSegmentsNotIn(previousSegments),
+                part -> output.accept(new ManifestRecord.PutSegments(partitionId, part)));
+    }
 
-private static <T> void splitList(List<T> elements, Consumer<List<T>> output) {
-for (int index = 0; index < elements.size(); index += MAX_SEGMENTS_PER_RECORD) {
-output.accept(elements.subList(index, Math.min(elements.size(), index + MAX_SEGMENTS_PER_RECORD)));
-}
+    private static <T> void splitList(List<T> elements, Consumer<List<T>> output) {
+        for (int index = 0; index < elements.size(); index += MAX_SEGMENTS_PER_RECORD) {
+            output.accept(elements.subList(index, Math.min(elements.size(), index + MAX_SEGMENTS_PER_RECORD)));
+        }
     }
 }

@@ -1,13 +1,12 @@
 package io.epochlog.storage.segment;
 
-import java.util.ArrayList;
 import io.epochlog.storage.Search;
 import io.epochlog.storage.Segment;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,9 +84,9 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         int commonStart = Math.clamp(other.startIndex, startIndex, endIndex);
         int commonEnd = shared == other.shared ? Math.clamp(other.endIndex, commonStart, endIndex) : commonStart;
         List<Segment> result = new ArrayList<>(1);
-addSegmentsNotIn(other, 0, commonStart - startIndex, result);
-addSegmentsNotIn(other, commonEnd - startIndex, size(), result);
-return result;
+        addSegmentsNotIn(other, 0, commonStart - startIndex, result);
+        addSegmentsNotIn(other, commonEnd - startIndex, size(), result);
+        return result;
     }
 
     public @Nullable Segment findByBaseOffset(long baseOffset) {
@@ -95,14 +94,14 @@ return result;
         return index < size() && get(index).baseOffset() == baseOffset ? get(index) : null;
     }
 
-private void addSegmentsNotIn(SegmentList other, int fromIndex, int toIndex, List<Segment> result) {
-for (int index = fromIndex; index < toIndex; index++) {
-Segment segment = get(index);
-if (!segment.equals(other.findByBaseOffset(segment.baseOffset()))) {
-result.add(segment);
-}
-}
-}
+    private void addSegmentsNotIn(SegmentList other, int fromIndex, int toIndex, List<Segment> result) {
+        for (int index = fromIndex; index < toIndex; index++) {
+            Segment segment = get(index);
+            if (!segment.equals(other.findByBaseOffset(segment.baseOffset()))) {
+                result.add(segment);
+            }
+        }
+    }
 
     private static SegmentList allocateList(List<Segment> segments) {
         if (segments.isEmpty()) {
