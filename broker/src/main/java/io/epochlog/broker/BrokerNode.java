@@ -1,5 +1,7 @@
 package io.epochlog.broker;
 
+import io.epochlog.metadata.BrokerIncarnation;
+import org.jspecify.annotations.Nullable;
 import io.epochlog.controller.client.BrokerDiskStatus;
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.groups.GroupCoordinator;
@@ -27,6 +29,7 @@ public final class BrokerNode {
     private final ControllerClient controller;
     private final ReplicaManager replicas;
     private final KafkaApi kafkaApi;
+private @Nullable RestartProgress restartProgress;
 
     private BrokerNode(NodeRuntime runtime, BrokerSettings settings, LogStore store) {
         this.store = store;
@@ -78,7 +81,15 @@ public final class BrokerNode {
         return !store.isDiskFull() && store.getAppendStallMs() < READINESS_STALL_TIMEOUT_MS;
     }
 
-    public LogStore getStore() {
+    /** Returns whether the broker can append and has resumed its work since its start, so that another may be stopped. */
+public boolean isReady() {
+BrokerIncarnation identity = controller.getIdentity();
+if (identity == null || !isServing() || !canAppend()) { return false; }
+if (restartProgress == null || !restartProgress.getIdentity().equals(identity)) { restartProgress = new RestartProgress(identity); }
+return restartProgress.checkComplete(controller.getImage(), loop.getMonotonicMs());
+}
+
+public LogStore getStore() {
         return store;
     }
 

@@ -128,7 +128,9 @@ final class ActiveController {
         return membership;
     }
 
-    ProposalHandler getProposalHandler() {
+    LeaderBalancer getBalancer() { return balancer; }
+
+ProposalHandler getProposalHandler() {
         return proposals;
     }
 

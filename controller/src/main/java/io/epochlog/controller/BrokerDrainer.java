@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Moves leadership away from draining brokers in small rounds. A partition is unavailable for as long as its whole round
+ * Moves leadership away from draining brokers in a few rounds. A partition is unavailable for as long as its whole round
  * takes, which is proportional to the round's size. Confined to the state thread.
  */
 final class BrokerDrainer {
-    private static final int INITIAL_MOVE_COUNT = 4;
-    private static final int MAX_MOVE_COUNT = 32;
+    private static final int INITIAL_MOVE_COUNT = 16;
+    private static final int MAX_MOVE_COUNT = 160;
 
     /** A broker can stay drained for hours, and each round scans its replicas. */
     private static final long IDLE_INTERVAL_MS = 500;
@@ -39,7 +39,7 @@ final class BrokerDrainer {
 
     private final class Drain {
         private final BrokerIncarnation broker;
-        private final MoveWindow window = new MoveWindow(INITIAL_MOVE_COUNT, MAX_MOVE_COUNT);
+        private final MoveWindow window = new MoveWindow(INITIAL_MOVE_COUNT, MAX_MOVE_COUNT, /* growthDivisor= */ 1);
         private long nextRoundMs;
 
         Drain(BrokerIncarnation broker) {
@@ -54,12 +54,7 @@ final class BrokerDrainer {
             for (PartitionId partitionId : batch.getState()
                     .getPartitionIndex()
                     .getLoad(broker.brokerId())
-                    .partitions()) {
-                if (!window.hasRoom()) {
-                    return;
-                }
-                if (broker.equals(batch.getPartition(partitionId).leader())
-                        && elections.drainLeadership(batch, partitionId)) {
+                    .partitions().stream().filter(id -> broker.equals(batch.getPartition(id).leader())).sorted().toList()) { if (!window.canMoveWithTopic(partitionId)) { return; } if (elections.drainLeadership(batch, partitionId)) {
                     window.recordMove(partitionId);
                 }
             }

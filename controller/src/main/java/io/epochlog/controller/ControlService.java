@@ -1,5 +1,7 @@
 package io.epochlog.controller;
 
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
@@ -94,7 +96,14 @@ final class ControlService {
         }
     }
 
-    private void pushDeltas(IntPredicate isRecipient) {
+    private void announceElections(@Nullable BrokerIncarnation broker) {
+if (broker == null || links.stream().anyMatch(link -> link.connection.getRemoteNodeId() == broker.brokerId())) { return; }
+for (Link link : links) {
+if (link.connection.getProtocolVersion() >= FeatureVersion.V2) { link.connection.sendMessage(ControllerMessage.CODEC, new ControllerMessage.ElectionsExpected(broker)); }
+}
+}
+
+private void pushDeltas(IntPredicate isRecipient) {
         long pushedBytes = 0;
         for (Link link : links) {
             if (link.session != null
@@ -156,7 +165,8 @@ final class ControlService {
             links.remove(this);
             reports.removeReport(connection);
             if (session != null) {
-                session.handleClose();
+                announceElections(session.findLiveIdentity());
+session.handleClose();
             }
         }
 

@@ -21,7 +21,7 @@ public record ControllerSettings(
         int initialFeatureVersion) {
     public static final ControllerSettings DEFAULTS = new ControllerSettings(
             new FailureDetection(50, 1_000, 1_500, 1_500, 200),
-            new LeaderBalance(250, 5_000, 16),
+            new LeaderBalance(250, 5_000, 160),
             new Distribution(4_096, 8 << 20, 32),
             2_000,
             1_000,
@@ -84,7 +84,7 @@ public record ControllerSettings(
      * How leadership returns to the preferred replica.
      *
      * @param delayMs how long a broker must have been healthy first
-     * @param movesPerBroker the most leaderships that one broker receives per interval; 0 disables the return
+     * @param movesPerBroker the most leaderships that one broker receives per round; 0 disables the return
      */
     public record LeaderBalance(long intervalMs, long delayMs, int movesPerBroker) {}
 

@@ -9,15 +9,24 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedSet;
 
-/** Returns leadership to preferred replicas, a few partitions at a time. Confined to the state thread. */
+/**
+ * Returns leadership to preferred replicas in a few growing rounds. A broker gets its next round once it has served the
+ * previous one without being saturated. Confined to the state thread.
+ */
 final class LeaderBalancer {
     /** Bounds the work of one round when most unbalanced partitions cannot move yet. */
     private static final int MAX_SCANNED_PARTITIONS = 4_096;
 
-    private final LeaderElections elections;
+    /** Time for clients to arrive, and for the JVM to compile what their requests run. */
+private static final long ROUND_PAUSE_MS = 1_500;
+
+/** If every broker is saturated, the even distribution is still the best one. */
+private static final long MAX_ROUND_PAUSE_MS = 8_000;
+
+private final LeaderElections elections;
     private final FailureDetector detector;
     private final ControllerSettings.LeaderBalance settings;
-    private final Map<BrokerIncarnation, MoveWindow> windows = new HashMap<>();
+    private final Map<BrokerIncarnation, Receiver> receivers = new HashMap<>();
     private @Nullable PartitionId cursor;
 
     LeaderBalancer(LeaderElections elections, FailureDetector detector, ControllerSettings.LeaderBalance settings) {
@@ -29,26 +38,33 @@ final class LeaderBalancer {
     void runRound(WriteBatch batch) {
         PSortedSet<PartitionId> unbalanced =
                 batch.getState().getPartitionIndex().unbalanced();
-        windows.keySet().removeIf(broker -> !batch.getImage().isLive(broker));
-        windows.values().forEach(window -> window.beginRound(batch));
+        receivers.keySet().removeIf(broker -> !batch.getImage().isLive(broker));
+        receivers.values().forEach(receiver -> receiver.beginRound(batch));
+if (unbalanced.size() <= MAX_SCANNED_PARTITIONS) { cursor = null; }
         for (int remaining = Math.min(unbalanced.size(), MAX_SCANNED_PARTITIONS); remaining > 0; remaining--) {
             PartitionId next = cursor == null ? null : unbalanced.higher(cursor);
             cursor = next == null ? unbalanced.first() : next;
             PartitionState partition = batch.getPartition(cursor);
             int preferredId = partition.replicas().getFirst();
-            MoveWindow window = windows.computeIfAbsent(
-                    batch.getBroker(preferredId).identity(), _ -> new MoveWindow(1, settings.movesPerBroker()));
-            if (window.hasRoom()
+            Receiver receiver = receivers.computeIfAbsent(
+                    batch.getBroker(preferredId).identity(), _ -> new Receiver());
+            if (receiver.roundDue && receiver.window.canMoveWithTopic(cursor)
                     && partition.isEpochStarted()
                     && detector.isHealthyFor(preferredId, settings.delayMs())
                     && !detector.isDiskFull(preferredId)
                     && moveToPreferred(batch, cursor)) {
-                window.recordMove(cursor);
+                receiver.recordMove(cursor);
             }
         }
     }
 
-    void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
+    /** Notes that {@code broker} has no CPU time to spare. */
+void recordSaturation(BrokerIncarnation broker) {
+Receiver receiver = receivers.get(broker);
+if (receiver != null) { receiver.nextRoundMs = Math.min(receiver.deadlineMs, detector.getObservedMs() + ROUND_PAUSE_MS); }
+}
+
+void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
         int preferredId = partition.getFinalReplicas().getFirst();
         if (partition.leader() != null && partition.leader().brokerId() == preferredId) {
@@ -66,6 +82,16 @@ final class LeaderBalancer {
     private boolean moveToPreferred(WriteBatch batch, PartitionId partitionId) {
         int preferredId = batch.getPartition(partitionId).getFinalReplicas().getFirst();
         return !batch.getBroker(preferredId).draining()
-                && elections.moveLeadership(batch, partitionId, brokerId -> brokerId == preferredId);
-    }
+                && elections.moveLeadership(batch, partitionId, brokerId -> brokerId == preferredId); }
+
+private final class Receiver {
+private final MoveWindow window = new MoveWindow(8, settings.movesPerBroker(), /* growthDivisor= */ 1);
+private long nextRoundMs;
+private long deadlineMs;
+private boolean roundDue = true;
+
+void beginRound(WriteBatch batch) { window.beginRound(batch); roundDue = detector.getObservedMs() >= nextRoundMs; }
+
+void recordMove(PartitionId partitionId) { window.recordMove(partitionId); nextRoundMs = detector.getObservedMs() + ROUND_PAUSE_MS; deadlineMs = detector.getObservedMs() + MAX_ROUND_PAUSE_MS; }
+}
 }

@@ -11,19 +11,24 @@ import java.util.List;
  * the state thread.
  */
 final class MoveWindow {
-    /** Each round may move a third as many leaderships as all earlier ones, plus the initial count. */
-    private static final int GROWTH_DIVISOR = 3;
+    /** A round may always grow to this size to complete a topic. */
+private static final int MIN_EXTENDED_COUNT = 48;
 
     private final int initialCount;
     private final int maxCount;
+private final int growthDivisor;
     private final List<PartitionId> roundMoves = new ArrayList<>();
     private int totalCount;
-    private int remainingCount;
+    private int plannedCount;
+private int remainingCount;
 
-    MoveWindow(int initialCount, int maxCount) {
+    /** Each round may have {@code initialCount} moves, plus those of all earlier rounds divided by {@code growthDivisor}. */
+MoveWindow(int initialCount, int maxCount, int growthDivisor) {
+this.growthDivisor = growthDivisor;
         this.initialCount = initialCount;
         this.maxCount = maxCount;
-        remainingCount = Math.min(initialCount, maxCount);
+        plannedCount = Math.min(initialCount, maxCount);
+remainingCount = plannedCount;
     }
 
     void beginRound(WriteBatch batch) {
@@ -31,14 +36,27 @@ final class MoveWindow {
             PartitionState partition = batch.getImage().findPartition(partitionId);
             return partition == null || partition.leader() == null || partition.isEpochStarted();
         });
-        remainingCount = roundMoves.isEmpty() ? Math.min(maxCount, initialCount + totalCount / GROWTH_DIVISOR) : 0;
+        plannedCount = roundMoves.isEmpty() ? Math.min(maxCount, initialCount + totalCount / growthDivisor) : 0;
+remainingCount = plannedCount;
     }
 
     boolean hasRoom() {
         return remainingCount > 0;
     }
 
-    void recordMove(PartitionId partitionId) {
+    /**
+ * Like {@link #hasRoom}, for moves in topic order, but ends the round between two topics if it can. Every round makes the
+ * producers of its topics refresh their metadata.
+ */
+boolean canMoveWithTopic(PartitionId partitionId) {
+int movedCount = plannedCount - remainingCount;
+if (movedCount > 0 && roundMoves.getLast().topicId().equals(partitionId.topicId())) {
+return movedCount < Math.min(maxCount, Math.max(MIN_EXTENDED_COUNT, 2 * plannedCount));
+}
+return remainingCount > 0 && 2 * movedCount < maxCount;
+}
+
+void recordMove(PartitionId partitionId) {
         roundMoves.add(partitionId);
         totalCount++;
         remainingCount--;

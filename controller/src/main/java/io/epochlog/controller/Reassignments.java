@@ -178,7 +178,7 @@ final class Reassignments {
     }
 
     private static MoveWindow getWindow(Map<Integer, MoveWindow> windows, int brokerId) {
-        return windows.computeIfAbsent(brokerId, _ -> new MoveWindow(1, MAX_STEPS_PER_BROKER));
+        return windows.computeIfAbsent(brokerId, _ -> new MoveWindow(1, MAX_STEPS_PER_BROKER, /* growthDivisor= */ 3));
     }
 
     /** R12: a replica leaves the assignment only after leaving the ISR. */

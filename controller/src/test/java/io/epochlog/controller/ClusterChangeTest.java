@@ -50,11 +50,12 @@ class ClusterChangeTest {
 
     @Test
     void returnsLeadershipGradually() {
-        cluster.createTopic("t", 250);
-        cluster.killBrokers(1);
-        cluster.startBrokers(1);
-        assertThat(cluster.waitUntil(() -> countLeaderships(1) > 0)).isGreaterThan(4_900);
-        assertThat(listRoundSizes(50)).containsExactly(1L, 1L, 2L, 2L, 3L, 4L, 5L, 7L, 9L, 12L, 3L);
+        cluster.createTopic("t", 1_000);
+cluster.killBrokers(1);
+cluster.startBrokers(1);
+assertThat(cluster.waitUntil(() -> countLeaderships(1) > 0)).isGreaterThan(4_900);
+        assertThat(countLeaderships(1)).isEqualTo(48);
+assertThat(listRoundSizes(200, 1_500)).containsExactly(112L, 40L);
     }
 
     @Test
@@ -62,7 +63,7 @@ class ClusterChangeTest {
         cluster.createTopic("t", 1_000);
         cluster.runForMs(100);
         cluster.sendRequest(new ControllerRequest.SetDraining(1, true));
-        assertThat(listRoundSizes(0)).containsExactly(4L, 5L, 7L, 9L, 12L, 16L, 21L, 28L, 32L, 32L, 32L, 2L);
+        assertThat(listRoundSizes(0, 0)).containsExactly(48L, 128L, 24L);
     }
 
     @Test
@@ -94,13 +95,12 @@ class ClusterChangeTest {
     }
 
     /** Returns by how much each change moves the leadership count of broker 1, until it is {@code finalCount}. */
-    private List<Long> listRoundSizes(long finalCount) {
+    private List<Long> listRoundSizes(long finalCount, long expectedPauseMs) {
         List<Long> sizes = new ArrayList<>();
         while (countLeaderships(1) != finalCount) {
             long previousCount = countLeaderships(1);
             assertThat(cluster.waitUntil(() -> countLeaderships(1) != previousCount))
-                    .isLessThan(300);
-            sizes.add(Math.abs(countLeaderships(1) - previousCount));
+                    .isBetween(expectedPauseMs, expectedPauseMs + 299); sizes.add(Math.abs(countLeaderships(1) - previousCount));
         }
         return sizes;
     }

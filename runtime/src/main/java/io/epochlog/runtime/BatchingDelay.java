@@ -45,7 +45,10 @@ public final class BatchingDelay {
         return delayNanos / POLL_INTERVALS_PER_DELAY / INTERVAL_STEP_NANOS * INTERVAL_STEP_NANOS;
     }
 
-    /** Sets the upper bound, which is 0 until then. */
+    /** Returns whether even the longest delay leaves the utilization above its target. */
+public boolean isAtMaximum() { return maxDelayNanos > 0 && delayNanos == maxDelayNanos; }
+
+/** Sets the upper bound, which is 0 until then. */
     public void setMaxDelayMs(long maxDelayMs) {
         maxDelayNanos = TimeUnit.MILLISECONDS.toNanos(maxDelayMs);
     }

@@ -103,7 +103,7 @@ final class NodeAssembly {
                 config.getPeerAddress().getPort(),
                 monitoring.getPort(),
                 stateLoop.getTransport().name().toLowerCase(Locale.ROOT));
-        monitoring.markStarted(config.isBroker() ? startBroker() : startController(), this::canAppend);
+        monitoring.markStarted(config.isBroker() ? startBroker() : startController(), this::isBrokerReady);
         StallMonitor.monitorLoop(stateLoop, metrics);
     }
 
@@ -120,9 +120,9 @@ final class NodeAssembly {
         }
     }
 
-    private boolean canAppend() {
+    private boolean isBrokerReady() {
         BrokerNode broker = startedBroker;
-        return broker == null || broker.canAppend();
+        return broker == null || broker.isReady();
     }
 
     private BooleanSupplier startController() {

@@ -1,5 +1,6 @@
 package io.epochlog.bench.cluster;
 
+import java.net.Proxy;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
 import java.io.IOException;
@@ -50,7 +51,7 @@ final class AllocationSampler {
         try {
             URLConnection connection = URI.create("http://" + broker.host() + ":" + broker.metricsPort() + "/metrics")
                     .toURL()
-                    .openConnection();
+                    .openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(TIMEOUT_MS);
             connection.setReadTimeout(TIMEOUT_MS);
             try (InputStream body = connection.getInputStream()) {

@@ -22,7 +22,8 @@ import picocli.CommandLine.Spec;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             BrokerCommand.ListCommand.class,
-            BrokerDrainCommand.class,
+            BrokerAwaitSafeStopCommand.class,
+BrokerDrainCommand.class,
             BrokerDecommissionCommand.class,
             BrokerCommand.DeclareLostCommand.class
         })

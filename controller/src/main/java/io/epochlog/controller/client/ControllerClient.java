@@ -1,5 +1,6 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
@@ -56,6 +57,7 @@ public final class ControllerClient implements ControllerChannel {
     private final MetadataReplica replica;
     private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
     private final PendingRequests requests;
+private final ElectionWaiters electionWaiters;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
     private Runnable recoveryListener = () -> {};
@@ -92,7 +94,8 @@ public final class ControllerClient implements ControllerChannel {
                         "metadata_recoveries_total",
                         "Incarnations of this broker that a recovery of the metadata ended.");
         processId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
-        requests = new PendingRequests(runtime.loop(), this::describeDelay);
+        electionWaiters = new ElectionWaiters(runtime.loop(), this::getImage);
+requests = new PendingRequests(runtime.loop(), this::describeDelay);
         links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
         store = new MetadataStore(runtime, links::sendChangedReport);
         replica = new MetadataReplica(store, this::publishUpdate);
@@ -132,8 +135,9 @@ public final class ControllerClient implements ControllerChannel {
         stabilityWaiters.awaitStability(getImage(), task);
     }
 
-    @Override
-    public boolean isLogLost(PartitionId partitionId) {
+    @Override public void awaitElections(Runnable task) { electionWaiters.awaitElections(task); }
+
+@Override public boolean isLogLost(PartitionId partitionId) {
         return store.getLostLogs().containsLog(partitionId);
     }
 
@@ -229,7 +233,8 @@ public final class ControllerClient implements ControllerChannel {
                     diskStatus.getDurableWalPosition(),
                     diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull()));
-        } else if (attempt != null) {
+        if (runtime.batchingDelay().isAtMaximum() && !links.isActiveBelowVersion(FeatureVersion.V2)) { links.sendToActive(new BrokerMessage.Saturated()); }
+} else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
                     processId, sequence, links.getStatedIncarnation(), profile, attempt.report()));
         }
@@ -327,6 +332,7 @@ public final class ControllerClient implements ControllerChannel {
                 update.image().getIndex(),
                 runtime.loop().getMonotonicMs() - startMs);
         stabilityWaiters.handleImage(update.image());
+electionWaiters.reviewWaiters();
         completeRegistration();
         requests.handleImage(update.image().getIndex());
     }
@@ -382,6 +388,7 @@ public final class ControllerClient implements ControllerChannel {
             switch (message) {
                 case ControllerMessage.Registered registered -> handleRegistered(registered);
                 case ControllerMessage.HeartbeatAck ack -> handleAck(ack);
+case ControllerMessage.ElectionsExpected expected -> electionWaiters.expectFailure(expected.broker());
                 case ControllerMessage.Deltas deltas -> replica.applyDeltas(deltas.deltas());
                 case ControllerMessage.Reply reply ->
                     requests.handleReply(reply, getImage().getIndex());

@@ -59,9 +59,9 @@ public final class LeaderResolver {
         return state == null || clientEpoch > state.epoch();
     }
 
-    /** See {@link LocalReplicas#awaitElections}. */
+    /** Waits for the elections that this broker's followers or the active controller expect. */
     public void awaitElections(Runnable task) {
-        replicas.awaitElections(task);
+        replicas.awaitElections(() -> controller.awaitElections(task));
     }
 
     /** Returns null if the image has no live leader. */

@@ -220,10 +220,11 @@ public final class MetadataHandler {
         private void sendTopics() {
             MetadataImage image = context.getImage();
             MetadataResponseData response = describeBrokers(image);
+MetadataFormat format = MetadataFormat.selectFormat(exchange);
             if (requestedTopics == null) {
                 image.getTopics()
                         .forEach(topic ->
-                                response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion())));
+                                response.topics().add(cache.getResponseTopic(image, topic, format)));
             } else {
                 response.setTopics(
                         new MetadataResponseTopicCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
@@ -233,7 +234,7 @@ public final class MetadataHandler {
                     if (topic == null) {
                         response.topics().add(describeMissingTopic(requested, exchange.getVersion(), imageCurrent));
                     } else if (describedIds.add(topic.id())) {
-                        response.topics().add(cache.getResponseTopic(image, topic, exchange.getVersion()));
+                        response.topics().add(cache.getResponseTopic(image, topic, format));
                     }
                 }
             }

@@ -55,6 +55,7 @@ public final class Session implements ClientSession {
 
     private boolean registered;
     private boolean producer;
+private boolean javaClient;
     private boolean readingPaused;
     private boolean queued;
     private boolean closed;
@@ -155,7 +156,12 @@ public final class Session implements ClientSession {
         return consumerState;
     }
 
-    public boolean isClosed() {
+    /** Returns whether ApiVersions named Apache Kafka's Java client. */
+public boolean isJavaClient() { return javaClient; }
+
+public void setClientSoftwareName(String name) { javaClient = name.equals("apache-kafka-java"); }
+
+public boolean isClosed() {
         return closed;
     }
 

@@ -40,7 +40,7 @@ class TopicMetadataCacheTest {
         for (int round = 0; round < 400; round++) {
             short version = (short) random.nextInt(ApiKeys.METADATA.latestVersion() + 1);
             Topic topic = Objects.requireNonNull(image.findTopic(TOPIC_ID));
-            MetadataResponseTopic actual = cache.getResponseTopic(image, topic, version);
+            MetadataResponseTopic actual = cache.getResponseTopic(image, topic, new MetadataFormat(version, false));
             MetadataResponseTopic expected =
                     new MetadataResponseTopic().setName("events").setTopicId(KafkaIds.toKafkaUuid(TOPIC_ID));
             for (PartitionState state : topic.partitions()) {
@@ -54,7 +54,7 @@ class TopicMetadataCacheTest {
                 records.add(createRecord());
             }
             applyRecords(records);
-            cache.getResponseTopic(image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), version);
+            cache.getResponseTopic(image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), new MetadataFormat(version, false));
             assertThat(encodeTopic(actual, version)).isEqualTo(encodeTopic(expected, version));
         }
         assertThat(partitionCount).isGreaterThan(128);

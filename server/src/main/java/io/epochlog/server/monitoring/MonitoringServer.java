@@ -58,9 +58,9 @@ public final class MonitoringServer {
         return monitoring;
     }
 
-    /** Ends the recovery phase. {@code isReady} is evaluated on the state thread. */
-    public void markStarted(BooleanSupplier isServing, BooleanSupplier canAppend) {
-        BooleanSupplier isReady = () -> isServing.getAsBoolean() && canAppend.getAsBoolean();
+    /** Ends the recovery phase. Both conditions are evaluated on the state thread. */
+    public void markStarted(BooleanSupplier isServing, BooleanSupplier isFullyAvailable) {
+        BooleanSupplier isReady = () -> isServing.getAsBoolean() && isFullyAvailable.getAsBoolean();
         servingCheck = isServing;
         metrics.registerGauge("ready", "1 while /health/ready answers 200.", () -> isReady.getAsBoolean() ? 1 : 0);
         readiness = isReady;

@@ -1,5 +1,6 @@
 package io.epochlog.bench.client.light;
 
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import io.epochlog.bench.client.RunNames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -78,7 +79,8 @@ final class MetadataCache {
     private static TopicLeaders readPartitions(ByteBuffer body, Uuid topicId) {
         TopicLeaders leaders = new TopicLeaders(topicId, readLength(body));
         for (int count = leaders.leaderIds.length; count > 0; count--) {
-            skipBytes(body, Short.BYTES); // ErrorCode
+            short errorCode = body.getShort();
+leaders.hasPartitionError |= errorCode != 0 && Errors.forCode(errorCode).exception() instanceof InvalidMetadataException;
             int partitionIndex = body.getInt();
             leaders.leaderIds[partitionIndex] = body.getInt();
             leaders.leaderEpochs[partitionIndex] = body.getInt();

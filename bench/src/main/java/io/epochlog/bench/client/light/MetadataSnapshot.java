@@ -26,7 +26,9 @@ final class MetadataSnapshot {
         return brokers;
     }
 
-    int getTopicCount() {
+    boolean hasPartitionError() { return topicsByIndex.values().stream().anyMatch(topic -> topic.hasPartitionError); }
+
+int getTopicCount() {
         return topicsByIndex.size();
     }
 

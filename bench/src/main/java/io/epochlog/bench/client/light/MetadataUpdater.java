@@ -8,8 +8,8 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refreshes one client's metadata on request, after a disconnect and at {@code metadata.max.age.ms}. The backoff between
- * refreshes grows while they bring no new leader epoch. Owned by the client's event loop.
+ * Refreshes one client's metadata on request, after a disconnect, after an error of any partition and at {@code metadata.max.age.ms}. The backoff between
+ * refreshes grows while they bring no new leader epoch, and with each disconnect while one is due. Owned by the client's event loop.
  */
 final class MetadataUpdater {
     private final ClientNetwork network;
@@ -24,6 +24,7 @@ final class MetadataUpdater {
     private boolean isInFlight;
     private int handledDisconnectCount;
     private int unchangedCount;
+private int failureCount;
     private long backoffEndUs;
     private long expiryTimeUs = ClientNetwork.NEVER;
 
@@ -65,6 +66,7 @@ final class MetadataUpdater {
     void poll() {
         if (handledDisconnectCount != network.getDisconnectCount()) {
             handledDisconnectCount = network.getDisconnectCount();
+if (isRequested && !isInFlight && backoffEndUs <= ClientNetwork.getTimeUs()) { backoffEndUs = network.computeRetryTimeUs(failureCount++); }
             isRequested = true;
         }
         if (isInFlight || !network.isDue(isRequested ? backoffEndUs : expiryTimeUs)) {
@@ -94,7 +96,9 @@ final class MetadataUpdater {
             expiryTimeUs =
                     ClientNetwork.getTimeUs() + 1000 * network.getSettings().metadataMaxAgeMs();
         }
-        finishAttempt(!isRequested && applySnapshot.getAsBoolean());
+        failureCount = 0;
+finishAttempt(!isRequested && applySnapshot.getAsBoolean());
+isRequested |= received.hasPartitionError();
     }
 
     private void finishAttempt(boolean hasChanged) {

@@ -136,7 +136,8 @@ final class PartitionFetcher {
                 partition.leader.applyHint(
                         response.currentLeader().leaderId(),
                         response.currentLeader().leaderEpoch());
-                metadata.requestUpdate();
+                // With a new leader, the Java consumer drops the response before it looks at the error.
+if (partition.leader.getEpoch() == requested.leaderEpoch()) { metadata.requestUpdate(); }
             }
             // The Java consumer throws on any other code, retriable or not.
             default -> throw RequestErrors.createException("Fetch", error);

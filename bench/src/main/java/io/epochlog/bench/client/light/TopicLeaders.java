@@ -8,6 +8,9 @@ final class TopicLeaders {
     final int[] leaderIds;
     final int[] leaderEpochs;
 
+/** Whether any partition has an error after which the Java client refreshes again. */
+boolean hasPartitionError;
+
     TopicLeaders(Uuid topicId, int partitionCount) {
         this.topicId = topicId;
         leaderIds = new int[partitionCount];

@@ -1,0 +1,101 @@
+package io.epochlog.cli.operator;
+
+import java.util.ArrayList;
+import io.epochlog.launcher.Polling;
+import picocli.CommandLine.Model.CommandSpec;
+import java.util.Map;
+import picocli.CommandLine.Parameters;
+import io.epochlog.cli.ConnectionOptions;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import io.epochlog.cli.CommandException;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Option;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import java.util.Optional;
+import java.util.Collections;
+import java.time.Duration;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.PartitionState;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Spec;
+import io.epochlog.cli.OutputOptions;
+import java.util.Set;
+/** Waits until every partition would stay writable without the given brokers. It reserves nothing. */
+@Command(name = "await-safe-stop", description = "Wait until stopping the brokers would leave every partition writable. Exits with 1 after --wait.")
+final class BrokerAwaitSafeStopCommand implements Runnable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Mixin
+    OutputOptions output;
+
+    @Parameters(paramLabel = "ID", description = "Brokers that are to stop together.")
+    List<Integer> brokerIds = new ArrayList<>();
+
+    @Option(names = "--rack", paramLabel = "RACK", description = "Add all brokers of this rack.")
+    @Nullable
+    String rack;
+
+    @Option(names = "--wait", paramLabel = "DURATION", description = "How long to wait; 0 checks once. Default: 10m.")
+    Duration maxWait = Duration.ofMinutes(10);
+
+    @Override
+    public void run() {
+        if (brokerIds.isEmpty() && rack == null) {
+            throw new ParameterException(command.commandLine(), "give a broker ID or --rack");
+        }
+        Set<Integer> stoppingIds = ClusterView.queryCluster(connection, this::selectBrokers);
+        Optional<String> problem = Polling.pollUntil(maxWait, POLL_INTERVAL, () -> queryProblem(stoppingIds), Optional::isEmpty);
+        if (problem.isPresent()) {
+            throw new CommandException("brokers " + stoppingIds + " are not safe to stop: " + problem.get());
+        }
+        output.print(Map.of("ids", stoppingIds), () -> "Brokers " + stoppingIds + " are safe to stop.");
+    }
+
+    private Set<Integer> selectBrokers(ClusterView cluster) {
+        Set<Integer> selectedIds = new TreeSet<>();
+        if (rack != null) {
+            cluster.getBrokers().stream().filter(broker -> broker.profile().rack().equals(rack)).forEach(broker -> selectedIds.add(broker.identity().brokerId()));
+            if (selectedIds.isEmpty()) {
+                throw new CommandException("no broker has rack '" + rack + "'");
+            }
+        }
+        brokerIds.forEach(brokerId -> selectedIds.add(cluster.getBroker(brokerId).identity().brokerId()));
+        return selectedIds;
+    }
+
+    /** A bootstrap server can be restarting, so a failed query is repeated too. */
+    private Optional<String> queryProblem(Set<Integer> stoppingIds) {
+        try {
+            return ClusterView.queryCluster(connection, cluster -> findProblem(cluster, stoppingIds));
+        } catch (CommandException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Optional<String> findProblem(ClusterView cluster, Set<Integer> stoppingIds) {
+        if (!cluster.isMetadataCurrent()) {
+            return Optional.of("no controller is active, so leadership cannot move");
+        }
+        List<String> problems = new ArrayList<>();
+        for (String topicName : cluster.getTopicNames()) {
+            Topic topic = cluster.fetchTopic(topicName);
+            int requiredCount = topic.config().getMinInSyncReplicas();
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                PartitionState partition = topic.partitions().get(index);
+                long remainingCount = partition.isr().stream().filter(member -> !stoppingIds.contains(member.brokerId()) && cluster.isLive(member)).count();
+                if (remainingCount < requiredCount && !Collections.disjoint(partition.replicas(), stoppingIds)) {
+                    problems.add(topic.name() + "-" + index + " with " + remainingCount + " of min.insync.replicas=" + requiredCount);
+                }
+            }
+        }
+        return problems.stream().findFirst().map(first -> problems.size() + " partitions would have too few in-sync replicas, such as " + first);
+    }
+}

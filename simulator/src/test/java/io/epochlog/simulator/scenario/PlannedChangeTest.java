@@ -1,0 +1,137 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.D;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.A;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.List;
+import io.epochlog.broker.BrokerNode;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import io.epochlog.controller.ControllerSettings;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Collections;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.NodeSettings;
+import java.util.UUID;
+import java.util.Set;
+import io.epochlog.runtime.BatchingDelay;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import io.epochlog.metadata.MetadataRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+/** How often leadership changes make clients refresh, and when a restarted broker is ready. Times are virtual. */
+final class PlannedChangeTest {
+    @Test
+    void holdsMetadataOnABrokerThatSharesNoPartitionWithTheKilledOne() {
+        ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
+        int activeId = scenario.cluster.findActiveControllerId();
+        SimulatedCluster.CONTROLLER_IDS.stream().filter(id -> id != activeId).forEach(id -> scenario.getNode(id).stallLoops("", 150));
+
+        scenario.getNode(A).kill();
+        scenario.runForMs(20);
+
+        assertThat(scenario.getLeaderId()).isEqualTo(A);
+        assertThat(scenario.connectClient(D).findLeader()).isEqualTo("leader=" + B);
+    }
+
+    @Test
+    void movesEachTopicInOneRound() {
+        ClusterScenario scenario = createScenario(1);
+        IntStream.range(0, 4).forEach(index -> scenario.cluster.createTopic("topic" + index, 36, Map.of()));
+        scenario.waitUntil(scenario.getBroker(A).node()::isReady);
+        List<Set<UUID>> rounds = recordRounds(scenario);
+        AtomicBoolean stopped = new AtomicBoolean();
+
+        scenario.getBroker(A).runtime().loop().execute(() -> scenario.getBroker(A).node().prepareStop(() -> stopped.set(true)));
+        scenario.waitUntil(stopped::get);
+
+        assertThat(rounds).hasSizeBetween(2, 3).flatMap(topicIds -> topicIds).hasSize(5).doesNotHaveDuplicates();
+
+        restartBroker(scenario);
+        rounds.clear();
+        scenario.runForMs(12_000);
+
+        assertThat(rounds).hasSizeBetween(2, 4).flatMap(topicIds -> topicIds).hasSize(5).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void delaysTheNextRoundOfASaturatedBrokerForALimitedTime() {
+        ClusterScenario scenario = createScenario(60);
+        restartBroker(scenario);
+        List<Set<UUID>> rounds = recordRounds(scenario);
+        BatchingDelay delay = scenario.getBroker(A).runtime().batchingDelay();
+        scenario.simulation.addStepHook(() -> delay.addExcessCpuNanos(1_000_000_000));
+        scenario.waitUntil(() -> !rounds.isEmpty());
+
+        scenario.runForMs(7_000);
+        assertThat(rounds).hasSize(1);
+
+        scenario.runForMs(2_000);
+        assertThat(rounds).hasSize(2);
+    }
+
+    @Test
+    void isReadyOnlyInSyncAndLeadingAndThenStaysReady() {
+        ClusterScenario scenario = createScenario(1);
+        scenario.partitionNode(A, List.of(B, C));
+        restartBroker(scenario);
+        BrokerNode broker = scenario.getBroker(A).node();
+
+        scenario.runForMs(8_000);
+        assertThat(broker.isReady()).isFalse();
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.waitUntil(broker::isReady);
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(scenario.getLeaderId()).isEqualTo(A);
+
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.waitUntil(() -> !scenario.listIsr().contains(A));
+        scenario.runForMs(200);
+        assertThat(broker.isReady()).isTrue();
+    }
+
+    @Test
+    void coldStartCanWaitForEachBrokerBeforeItStartsTheNext() {
+        ClusterScenario scenario = createScenario(2);
+        scenario.commitRecords(A, 10);
+        IntStream.of(A, B, C).forEach(id -> scenario.getNode(id).losePower());
+
+        for (int brokerId : List.of(B, A, C)) {
+            scenario.startBrokers(brokerId);
+            scenario.waitUntil(scenario.getBroker(brokerId).node()::isReady);
+        }
+
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+    }
+
+    private static ClusterScenario createScenario(int partitionCount) {
+        NodeSettings fixed = NodeSettings.FIXED_LEADERS;
+return new ClusterScenario(3, Collections.nCopies(partitionCount, List.of(A, B, C)), new NodeSettings(fixed.storage(), fixed.replication(), fixed.kafkaApi(), ControllerSettings.DEFAULTS, fixed.raft()), Map.of());
+    }
+
+    private static void restartBroker(ClusterScenario scenario) {
+        scenario.getNode(A).kill();
+        scenario.runForMs(500);
+        scenario.startBrokers(A);
+    }
+
+    /** Returns a list that receives the topics of each metadata update that changes leaders. */
+    private static List<Set<UUID>> recordRounds(ClusterScenario scenario) {
+        List<Set<UUID>> rounds = new ArrayList<>();
+        scenario.getBroker(B).node().getController().addMetadataListener(update -> {
+            Set<UUID> topicIds = new HashSet<>();
+            for (MetadataRecord record : update.records()) {
+                if (record instanceof MetadataRecord.PutPartition put
+                        && !Objects.equals(put.state().leader(), update.previousImage().findPartition(put.partitionId()).leader())) {
+                    topicIds.add(put.partitionId().topicId());
+                }
+            }
+            if (!topicIds.isEmpty()) { rounds.add(topicIds); }
+        });
+        return rounds;
+    }
+}
