@@ -1,13 +1,12 @@
 package io.epochlog.broker;
 
-import io.epochlog.metadata.BrokerIncarnation;
-import org.jspecify.annotations.Nullable;
 import io.epochlog.controller.client.BrokerDiskStatus;
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.groups.GroupCoordinator;
 import io.epochlog.kafka.KafkaApi;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.AssignedRepairPeers;
@@ -19,6 +18,7 @@ import io.epochlog.storage.LogStore;
 import io.epochlog.storage.RepairPeers;
 import io.epochlog.storage.WalLogStore;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** A whole broker on a {@link NodeRuntime}. The server and the simulator both run this class. */
 public final class BrokerNode {
@@ -29,7 +29,7 @@ public final class BrokerNode {
     private final ControllerClient controller;
     private final ReplicaManager replicas;
     private final KafkaApi kafkaApi;
-private @Nullable RestartProgress restartProgress;
+    private @Nullable RestartProgress restartProgress;
 
     private BrokerNode(NodeRuntime runtime, BrokerSettings settings, LogStore store) {
         this.store = store;
@@ -82,14 +82,18 @@ private @Nullable RestartProgress restartProgress;
     }
 
     /** Returns whether the broker can append and has resumed its work since its start, so that another may be stopped. */
-public boolean isReady() {
-BrokerIncarnation identity = controller.getIdentity();
-if (identity == null || !isServing() || !canAppend()) { return false; }
-if (restartProgress == null || !restartProgress.getIdentity().equals(identity)) { restartProgress = new RestartProgress(identity); }
-return restartProgress.checkComplete(controller.getImage(), loop.getMonotonicMs());
-}
+    public boolean isReady() {
+        BrokerIncarnation identity = controller.getIdentity();
+        if (identity == null || !isServing() || !canAppend()) {
+            return false;
+        }
+        if (restartProgress == null || !restartProgress.getIdentity().equals(identity)) {
+            restartProgress = new RestartProgress(identity);
+        }
+        return restartProgress.checkComplete(controller.getImage(), loop.getMonotonicMs());
+    }
 
-public LogStore getStore() {
+    public LogStore getStore() {
         return store;
     }
 

@@ -2,9 +2,10 @@ package io.epochlog.broker;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import java.util.Objects;
+
 /**
  * Decides when a restarted broker has resumed its work, so that a rolling restart may stop the next one. The result stays
  * true for the incarnation, or an overload would make all brokers unready at once. Confined to the state thread.
@@ -19,9 +20,13 @@ final class RestartProgress {
     private long leadershipDeadlineMs = NO_DEADLINE;
     private boolean complete;
 
-    RestartProgress(BrokerIncarnation identity) { this.identity = identity; }
+    RestartProgress(BrokerIncarnation identity) {
+        this.identity = identity;
+    }
 
-    BrokerIncarnation getIdentity() { return identity; }
+    BrokerIncarnation getIdentity() {
+        return identity;
+    }
 
     /**
      * Returns whether the broker is in the ISR of each of its partitions, and leads those that prefer it. A partition
@@ -31,7 +36,8 @@ final class RestartProgress {
         if (complete || !image.isLive(identity)) {
             return complete;
         }
-        boolean draining = Objects.requireNonNull(image.findBroker(identity.brokerId())).draining();
+        boolean draining =
+                Objects.requireNonNull(image.findBroker(identity.brokerId())).draining();
         boolean anyUnavailable = false;
         boolean leadershipPending = false;
         for (Topic topic : image.getTopics()) {
@@ -40,11 +46,14 @@ final class RestartProgress {
                     continue;
                 }
                 if (partition.isr().contains(identity)) {
-                    leadershipPending |= !draining && partition.targetReplicas().isEmpty()
-                            && partition.replicas().getFirst() == identity.brokerId() && !identity.equals(partition.leader());
+                    leadershipPending |= !draining
+                            && partition.targetReplicas().isEmpty()
+                            && partition.replicas().getFirst() == identity.brokerId()
+                            && !identity.equals(partition.leader());
                 } else if (partition.leader() == null || identity.equals(partition.leader())) {
                     anyUnavailable = true;
-                } else if (partition.isr().size() < partition.getFinalReplicas().size() || partition.findIsrMember(identity.brokerId()) != null) {
+                } else if (partition.isr().size() < partition.getFinalReplicas().size()
+                        || partition.findIsrMember(identity.brokerId()) != null) {
                     // Otherwise the ISR is full without this broker, to which a reassignment is copying the partition.
                     return false;
                 }

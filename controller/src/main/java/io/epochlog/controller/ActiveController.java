@@ -128,9 +128,11 @@ final class ActiveController {
         return membership;
     }
 
-    LeaderBalancer getBalancer() { return balancer; }
+    LeaderBalancer getBalancer() {
+        return balancer;
+    }
 
-ProposalHandler getProposalHandler() {
+    ProposalHandler getProposalHandler() {
         return proposals;
     }
 

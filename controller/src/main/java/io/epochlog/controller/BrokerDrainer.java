@@ -51,10 +51,15 @@ final class BrokerDrainer {
                 return;
             }
             window.beginRound(batch);
-            for (PartitionId partitionId : batch.getState()
-                    .getPartitionIndex()
-                    .getLoad(broker.brokerId())
-                    .partitions().stream().filter(id -> broker.equals(batch.getPartition(id).leader())).sorted().toList()) { if (!window.canMoveWithTopic(partitionId)) { return; } if (elections.drainLeadership(batch, partitionId)) {
+            for (PartitionId partitionId :
+                    batch.getState().getPartitionIndex().getLoad(broker.brokerId()).partitions().stream()
+                            .filter(id -> broker.equals(batch.getPartition(id).leader()))
+                            .sorted()
+                            .toList()) {
+                if (!window.canMoveWithTopic(partitionId)) {
+                    return;
+                }
+                if (elections.drainLeadership(batch, partitionId)) {
                     window.recordMove(partitionId);
                 }
             }

@@ -56,7 +56,11 @@ final class BrokerSession {
             case BrokerMessage.Register register -> registrationHandler.handleRegister(register);
             case BrokerMessage.Heartbeat heartbeat -> handleHeartbeat(heartbeat);
             case BrokerMessage.Request request -> queueRequest(request);
-case BrokerMessage.Saturated _ -> { if (identity != null) { controller.getBalancer().recordSaturation(identity); } }
+            case BrokerMessage.Saturated _ -> {
+                if (identity != null) {
+                    controller.getBalancer().recordSaturation(identity);
+                }
+            }
             default -> throw new MalformedDataException("unexpected message on the CONTROL service");
         }
     }
@@ -68,9 +72,12 @@ case BrokerMessage.Saturated _ -> { if (identity != null) { controller.getBalanc
     }
 
     /** Returns the incarnation on this connection if the metadata has it as live, and otherwise null. */
-@Nullable BrokerIncarnation findLiveIdentity() { return identity != null && controller.getCommittedState().getImage().isLive(identity) ? identity : null; }
+    @Nullable
+    BrokerIncarnation findLiveIdentity() {
+        return identity != null && controller.getCommittedState().getImage().isLive(identity) ? identity : null;
+    }
 
-void sendStatus() {
+    void sendStatus() {
         sendMessage(new ControllerMessage.Status(
                 activationIndex, controller.getCommittedState().getLastIncarnation(brokerId), null));
     }

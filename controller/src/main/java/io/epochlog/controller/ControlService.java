@@ -1,11 +1,11 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
@@ -97,13 +97,17 @@ final class ControlService {
     }
 
     private void announceElections(@Nullable BrokerIncarnation broker) {
-if (broker == null || links.stream().anyMatch(link -> link.connection.getRemoteNodeId() == broker.brokerId())) { return; }
-for (Link link : links) {
-if (link.connection.getProtocolVersion() >= FeatureVersion.V2) { link.connection.sendMessage(ControllerMessage.CODEC, new ControllerMessage.ElectionsExpected(broker)); }
-}
-}
+        if (broker == null || links.stream().anyMatch(link -> link.connection.getRemoteNodeId() == broker.brokerId())) {
+            return;
+        }
+        for (Link link : links) {
+            if (link.connection.getProtocolVersion() >= FeatureVersion.V2) {
+                link.connection.sendMessage(ControllerMessage.CODEC, new ControllerMessage.ElectionsExpected(broker));
+            }
+        }
+    }
 
-private void pushDeltas(IntPredicate isRecipient) {
+    private void pushDeltas(IntPredicate isRecipient) {
         long pushedBytes = 0;
         for (Link link : links) {
             if (link.session != null
@@ -166,7 +170,7 @@ private void pushDeltas(IntPredicate isRecipient) {
             reports.removeReport(connection);
             if (session != null) {
                 announceElections(session.findLiveIdentity());
-session.handleClose();
+                session.handleClose();
             }
         }
 

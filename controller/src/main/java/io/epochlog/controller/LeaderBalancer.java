@@ -18,12 +18,12 @@ final class LeaderBalancer {
     private static final int MAX_SCANNED_PARTITIONS = 4_096;
 
     /** Time for clients to arrive, and for the JVM to compile what their requests run. */
-private static final long ROUND_PAUSE_MS = 1_500;
+    private static final long ROUND_PAUSE_MS = 1_500;
 
-/** If every broker is saturated, the even distribution is still the best one. */
-private static final long MAX_ROUND_PAUSE_MS = 8_000;
+    /** If every broker is saturated, the even distribution is still the best one. */
+    private static final long MAX_ROUND_PAUSE_MS = 8_000;
 
-private final LeaderElections elections;
+    private final LeaderElections elections;
     private final FailureDetector detector;
     private final ControllerSettings.LeaderBalance settings;
     private final Map<BrokerIncarnation, Receiver> receivers = new HashMap<>();
@@ -40,15 +40,18 @@ private final LeaderElections elections;
                 batch.getState().getPartitionIndex().unbalanced();
         receivers.keySet().removeIf(broker -> !batch.getImage().isLive(broker));
         receivers.values().forEach(receiver -> receiver.beginRound(batch));
-if (unbalanced.size() <= MAX_SCANNED_PARTITIONS) { cursor = null; }
+        if (unbalanced.size() <= MAX_SCANNED_PARTITIONS) {
+            cursor = null;
+        }
         for (int remaining = Math.min(unbalanced.size(), MAX_SCANNED_PARTITIONS); remaining > 0; remaining--) {
             PartitionId next = cursor == null ? null : unbalanced.higher(cursor);
             cursor = next == null ? unbalanced.first() : next;
             PartitionState partition = batch.getPartition(cursor);
             int preferredId = partition.replicas().getFirst();
-            Receiver receiver = receivers.computeIfAbsent(
-                    batch.getBroker(preferredId).identity(), _ -> new Receiver());
-            if (receiver.roundDue && receiver.window.canMoveWithTopic(cursor)
+            Receiver receiver =
+                    receivers.computeIfAbsent(batch.getBroker(preferredId).identity(), _ -> new Receiver());
+            if (receiver.roundDue
+                    && receiver.window.canMoveWithTopic(cursor)
                     && partition.isEpochStarted()
                     && detector.isHealthyFor(preferredId, settings.delayMs())
                     && !detector.isDiskFull(preferredId)
@@ -59,12 +62,14 @@ if (unbalanced.size() <= MAX_SCANNED_PARTITIONS) { cursor = null; }
     }
 
     /** Notes that {@code broker} has no CPU time to spare. */
-void recordSaturation(BrokerIncarnation broker) {
-Receiver receiver = receivers.get(broker);
-if (receiver != null) { receiver.nextRoundMs = Math.min(receiver.deadlineMs, detector.getObservedMs() + ROUND_PAUSE_MS); }
-}
+    void recordSaturation(BrokerIncarnation broker) {
+        Receiver receiver = receivers.get(broker);
+        if (receiver != null) {
+            receiver.nextRoundMs = Math.min(receiver.deadlineMs, detector.getObservedMs() + ROUND_PAUSE_MS);
+        }
+    }
 
-void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
+    void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
         int preferredId = partition.getFinalReplicas().getFirst();
         if (partition.leader() != null && partition.leader().brokerId() == preferredId) {
@@ -82,16 +87,24 @@ void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
     private boolean moveToPreferred(WriteBatch batch, PartitionId partitionId) {
         int preferredId = batch.getPartition(partitionId).getFinalReplicas().getFirst();
         return !batch.getBroker(preferredId).draining()
-                && elections.moveLeadership(batch, partitionId, brokerId -> brokerId == preferredId); }
+                && elections.moveLeadership(batch, partitionId, brokerId -> brokerId == preferredId);
+    }
 
-private final class Receiver {
-private final MoveWindow window = new MoveWindow(8, settings.movesPerBroker(), /* growthDivisor= */ 1);
-private long nextRoundMs;
-private long deadlineMs;
-private boolean roundDue = true;
+    private final class Receiver {
+        private final MoveWindow window = new MoveWindow(8, settings.movesPerBroker(), /* growthDivisor= */ 1);
+        private long nextRoundMs;
+        private long deadlineMs;
+        private boolean roundDue = true;
 
-void beginRound(WriteBatch batch) { window.beginRound(batch); roundDue = detector.getObservedMs() >= nextRoundMs; }
+        void beginRound(WriteBatch batch) {
+            window.beginRound(batch);
+            roundDue = detector.getObservedMs() >= nextRoundMs;
+        }
 
-void recordMove(PartitionId partitionId) { window.recordMove(partitionId); nextRoundMs = detector.getObservedMs() + ROUND_PAUSE_MS; deadlineMs = detector.getObservedMs() + MAX_ROUND_PAUSE_MS; }
-}
+        void recordMove(PartitionId partitionId) {
+            window.recordMove(partitionId);
+            nextRoundMs = detector.getObservedMs() + ROUND_PAUSE_MS;
+            deadlineMs = detector.getObservedMs() + MAX_ROUND_PAUSE_MS;
+        }
+    }
 }

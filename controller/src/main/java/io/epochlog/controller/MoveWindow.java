@@ -12,23 +12,23 @@ import java.util.List;
  */
 final class MoveWindow {
     /** A round may always grow to this size to complete a topic. */
-private static final int MIN_EXTENDED_COUNT = 48;
+    private static final int MIN_EXTENDED_COUNT = 48;
 
     private final int initialCount;
     private final int maxCount;
-private final int growthDivisor;
+    private final int growthDivisor;
     private final List<PartitionId> roundMoves = new ArrayList<>();
     private int totalCount;
     private int plannedCount;
-private int remainingCount;
+    private int remainingCount;
 
     /** Each round may have {@code initialCount} moves, plus those of all earlier rounds divided by {@code growthDivisor}. */
-MoveWindow(int initialCount, int maxCount, int growthDivisor) {
-this.growthDivisor = growthDivisor;
+    MoveWindow(int initialCount, int maxCount, int growthDivisor) {
+        this.growthDivisor = growthDivisor;
         this.initialCount = initialCount;
         this.maxCount = maxCount;
         plannedCount = Math.min(initialCount, maxCount);
-remainingCount = plannedCount;
+        remainingCount = plannedCount;
     }
 
     void beginRound(WriteBatch batch) {
@@ -37,7 +37,7 @@ remainingCount = plannedCount;
             return partition == null || partition.leader() == null || partition.isEpochStarted();
         });
         plannedCount = roundMoves.isEmpty() ? Math.min(maxCount, initialCount + totalCount / growthDivisor) : 0;
-remainingCount = plannedCount;
+        remainingCount = plannedCount;
     }
 
     boolean hasRoom() {
@@ -45,18 +45,18 @@ remainingCount = plannedCount;
     }
 
     /**
- * Like {@link #hasRoom}, for moves in topic order, but ends the round between two topics if it can. Every round makes the
- * producers of its topics refresh their metadata.
- */
-boolean canMoveWithTopic(PartitionId partitionId) {
-int movedCount = plannedCount - remainingCount;
-if (movedCount > 0 && roundMoves.getLast().topicId().equals(partitionId.topicId())) {
-return movedCount < Math.min(maxCount, Math.max(MIN_EXTENDED_COUNT, 2 * plannedCount));
-}
-return remainingCount > 0 && 2 * movedCount < maxCount;
-}
+     * Like {@link #hasRoom}, for moves in topic order, but ends the round between two topics if it can. Every round makes the
+     * producers of its topics refresh their metadata.
+     */
+    boolean canMoveWithTopic(PartitionId partitionId) {
+        int movedCount = plannedCount - remainingCount;
+        if (movedCount > 0 && roundMoves.getLast().topicId().equals(partitionId.topicId())) {
+            return movedCount < Math.min(maxCount, Math.max(MIN_EXTENDED_COUNT, 2 * plannedCount));
+        }
+        return remainingCount > 0 && 2 * movedCount < maxCount;
+    }
 
-void recordMove(PartitionId partitionId) {
+    void recordMove(PartitionId partitionId) {
         roundMoves.add(partitionId);
         totalCount++;
         remainingCount--;

@@ -1,23 +1,23 @@
 package io.epochlog.controller;
 
-import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Comparator;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Plans the reassignments that even out replica counts and then preferred leaders. It is a pure function, which the
@@ -43,10 +43,10 @@ public final class RebalancePlanner {
 
     private final List<List<Assignment>> leaderBlocks = new ArrayList<>();
 
-/** The partitions whose preferred leader must not change by itself. */
-private final Set<PartitionId> pinnedPartitions = new HashSet<>();
+    /** The partitions whose preferred leader must not change by itself. */
+    private final Set<PartitionId> pinnedPartitions = new HashSet<>();
 
-private RebalancePlanner(
+    private RebalancePlanner(
             Collection<BrokerState> brokers, Map<PartitionId, List<Integer>> replicasByPartition, int peerLimit) {
         this.peerLimit = peerLimit;
         brokers.forEach(broker -> nodesById.put(broker.identity().brokerId(), new Node(broker)));
@@ -60,20 +60,23 @@ private RebalancePlanner(
         });
         nodesById.values().forEach(node -> node.initialPeerCount = node.sharedCounts.size());
         findLeaderBlocks();
-// Without the shuffle, the moves would all come from the first topics.
+        // Without the shuffle, the moves would all come from the first topics.
         Collections.shuffle(assignments, new SplittableRandom(0));
-Collections.shuffle(leaderBlocks, new SplittableRandom(0));
+        Collections.shuffle(leaderBlocks, new SplittableRandom(0));
     }
 
     /** Returns the new replicas of the partitions that are to change. */
     public static Map<PartitionId, List<Integer>> planReassignments(
             Collection<BrokerState> brokers, Map<PartitionId, List<Integer>> replicasByPartition, int peerLimit) {
         RebalancePlanner planner = new RebalancePlanner(brokers, replicasByPartition, peerLimit);
-planner.balancePartitions();
-RebalancePlanner blockPlanner = new RebalancePlanner(brokers, replicasByPartition, peerLimit);
-blockPlanner.balanceKeepingBlocks();
-// A block has more followers than a partition, so moving blocks can reach the peer limit before the balance.
-if (blockPlanner.computeImbalance() <= Math.max(2 * TOLERANCE, planner.computeImbalance())) { planner = blockPlanner; }
+        planner.balanceKeepingBlocks();
+        if (planner.computeImbalance() > 2 * TOLERANCE) {
+            // A block has more followers than a partition, so moving blocks can reach the peer limit before the
+            // balance.
+            RebalancePlanner alternative = new RebalancePlanner(brokers, replicasByPartition, peerLimit);
+            alternative.balancePartitions();
+            planner = alternative.computeImbalance() < planner.computeImbalance() ? alternative : planner;
+        }
         Map<PartitionId, List<Integer>> changes = new TreeMap<>();
         for (Assignment assignment : planner.assignments) {
             if (!assignment.replicas().equals(assignment.original())) {
@@ -87,87 +90,95 @@ if (blockPlanner.computeImbalance() <= Math.max(2 * TOLERANCE, planner.computeIm
         return changes;
     }
 
-    private void balancePartitions() { balanceReplicas(); balanceLeaders(); }
+    private void balancePartitions() {
+        balanceReplicas();
+        balanceLeaders();
+    }
 
-private void balanceKeepingBlocks() {
-balanceLeaderBlocks();
-leaderBlocks.stream().flatMap(List::stream).map(Assignment::partitionId).forEach(pinnedPartitions::add);
-balancePartitions();
-pinnedPartitions.clear();
-balancePartitions();
-}
+    private void balanceKeepingBlocks() {
+        balanceLeaderBlocks();
+        leaderBlocks.stream().flatMap(List::stream).map(Assignment::partitionId).forEach(pinnedPartitions::add);
+        balancePartitions();
+        pinnedPartitions.clear();
+        balancePartitions();
+    }
 
-/** Returns the larger range of the replica counts and of the preferred counts, as a fraction of the mean. */
-private double computeImbalance() {
-return Stream.<ToIntFunction<Node>>of(node -> node.replicaCount, node -> node.preferredCount)
-.map(count -> activeNodes.stream().mapToInt(count).summaryStatistics())
-.mapToDouble(counts -> (counts.getMax() - counts.getMin()) / counts.getAverage()).max().orElseThrow();
-}
+    /** Returns the larger range of the replica counts and of the preferred counts, as a fraction of the mean. */
+    private double computeImbalance() {
+        return Stream.<ToIntFunction<Node>>of(node -> node.replicaCount, node -> node.preferredCount)
+                .map(count -> activeNodes.stream().mapToInt(count).summaryStatistics())
+                .mapToDouble(counts -> (counts.getMax() - counts.getMin()) / counts.getAverage())
+                .max()
+                .orElseThrow();
+    }
 
-private void findLeaderBlocks() {
-for (int start = 0; start + ReplicaPlacer.LEADER_BLOCK_SIZE <= assignments.size(); start++) {
-List<Assignment> block = assignments.subList(start, start + ReplicaPlacer.LEADER_BLOCK_SIZE);
-if (block.stream().allMatch(block.getFirst()::isInSameLeaderBlock)) {
-leaderBlocks.add(List.copyOf(block));
+    private void findLeaderBlocks() {
+        for (int start = 0; start + ReplicaPlacer.LEADER_BLOCK_SIZE <= assignments.size(); start++) {
+            List<Assignment> block = assignments.subList(start, start + ReplicaPlacer.LEADER_BLOCK_SIZE);
+            if (block.stream().allMatch(block.getFirst()::isInSameLeaderBlock)) {
+                leaderBlocks.add(List.copyOf(block));
+            }
+        }
+    }
 
-}
-}
-}
+    /** Gives whole blocks to the brokers that lack at least one, from the brokers that are preferred most often. */
+    private void balanceLeaderBlocks() {
+        IntSummaryStatistics counts =
+                activeNodes.stream().mapToInt(node -> node.preferredCount).summaryStatistics();
+        double mean = counts.getAverage();
+        List<Node> receivers = new ArrayList<>(activeNodes);
+        receivers.removeIf(node -> node.preferredCount >= mean * (1 - TOLERANCE));
+        int step = Math.max(1, counts.getMax() / LEVEL_COUNT);
+        for (int level = counts.getMax(); level > mean; level -= step) {
+            for (int maxNewPeers : List.of(0, 1, Integer.MAX_VALUE)) {
+                for (List<Assignment> block : leaderBlocks) {
+                    Node leader = block.getFirst().replicas().getFirst();
+                    if (leader.active && leader.preferredCount >= level && !receivers.isEmpty()) {
+                        receivers.removeIf(node -> node.preferredCount + ReplicaPlacer.LEADER_BLOCK_SIZE > mean);
+                        receivers.sort(Comparator.comparingInt(node -> node.preferredCount));
+                        moveLeaderBlock(block, receivers, maxNewPeers);
+                    }
+                }
+            }
+        }
+    }
 
-/** Gives whole blocks to the brokers that lack at least one, from the brokers that are preferred most often. */
-private void balanceLeaderBlocks() {
-IntSummaryStatistics counts = activeNodes.stream().mapToInt(node -> node.preferredCount).summaryStatistics();
-double mean = counts.getAverage();
-List<Node> receivers = new ArrayList<>(activeNodes);
-receivers.removeIf(node -> node.preferredCount >= mean * (1 - TOLERANCE));
-int step = Math.max(1, counts.getMax() / LEVEL_COUNT);
-for (int level = counts.getMax(); level > mean; level -= step) {
-for (int maxNewPeers : List.of(0, 1, Integer.MAX_VALUE)) {
-for (List<Assignment> block : leaderBlocks) {
-Node leader = block.getFirst().replicas().getFirst();
-if (leader.active && leader.preferredCount >= level && !receivers.isEmpty()) {
-receivers.removeIf(node -> node.preferredCount + ReplicaPlacer.LEADER_BLOCK_SIZE > mean);
-receivers.sort(Comparator.comparingInt(node -> node.preferredCount));
-moveLeaderBlock(block, receivers, maxNewPeers);
-}
-}
-}
-}
-}
+    /** Moves all of {@code block} to the first receiver that can lead it, or nothing. */
+    private void moveLeaderBlock(List<Assignment> block, List<Node> receivers, int maxNewPeers) {
+        for (Node receiver : receivers) {
+            int movedCount = 0;
+            while (movedCount < block.size()
+                    && tryMoveLeader(block.get(movedCount).replicas(), receiver, maxNewPeers)) {
+                movedCount++;
+            }
+            if (movedCount == block.size()) {
+                return;
+            }
+            for (Assignment assignment : block.subList(0, movedCount)) {
+                countReplicas(assignment.replicas(), -1);
+                Collections.copy(assignment.replicas(), assignment.original());
+                countReplicas(assignment.replicas(), 1);
+            }
+        }
+    }
 
-/** Moves all of {@code block} to the first receiver that can lead it, or nothing. */
-private void moveLeaderBlock(List<Assignment> block, List<Node> receivers, int maxNewPeers) {
-for (Node receiver : receivers) {
-int movedCount = 0;
-while (movedCount < block.size() && tryMoveLeader(block.get(movedCount).replicas(), receiver, maxNewPeers)) {
-movedCount++;
-}
-if (movedCount == block.size()) {
-return;
-}
-for (Assignment assignment : block.subList(0, movedCount)) {
-countReplicas(assignment.replicas(), -1);
-Collections.copy(assignment.replicas(), assignment.original());
-countReplicas(assignment.replicas(), 1);
-}
-}
-}
+    private boolean tryMoveLeader(List<Node> replicas, Node receiver, int maxNewPeers) {
+        int receiverIndex = replicas.indexOf(receiver);
+        if (receiverIndex < 0
+                && (receiver.replicaCount >= replicas.getFirst().replicaCount - 1
+                        || !canReplace(replicas, replicas.getFirst(), receiver, maxNewPeers))) {
+            return false;
+        }
+        countReplicas(replicas, -1);
+        Node leader = replicas.set(0, receiver);
+        if (receiverIndex > 0) {
+            replicas.set(receiverIndex, leader);
+        }
+        countReplicas(replicas, 1);
+        return true;
+    }
 
-private boolean tryMoveLeader(List<Node> replicas, Node receiver, int maxNewPeers) {
-int receiverIndex = replicas.indexOf(receiver);
-if (receiverIndex < 0 && (receiver.replicaCount >= replicas.getFirst().replicaCount - 1 || !canReplace(replicas, replicas.getFirst(), receiver, maxNewPeers))) {
-return false;
-}
-countReplicas(replicas, -1);
-Node leader = replicas.set(0, receiver);
-if (receiverIndex > 0) {
-replicas.set(receiverIndex, leader);
-}
-countReplicas(replicas, 1);
-return true;
-}
-
-/** Lowers a level step by step, and moves replicas off the brokers above it. Moves without new peers come first. */
+    /** Lowers a level step by step, and moves replicas off the brokers above it. Moves without new peers come first. */
     private void balanceReplicas() {
         IntSummaryStatistics counts =
                 activeNodes.stream().mapToInt(node -> node.replicaCount).summaryStatistics();
@@ -195,7 +206,8 @@ return true;
         for (int index = 0; index < replicas.size(); index++) {
             Node source = replicas.get(index);
             if (!source.active
-                    || source.replicaCount <= level || (index == 0 && pinnedPartitions.contains(assignment.partitionId()))
+                    || source.replicaCount <= level
+                    || (index == 0 && pinnedPartitions.contains(assignment.partitionId()))
                     || !assignment.original().contains(source)) {
                 continue;
             }
@@ -217,10 +229,12 @@ return true;
     }
 
     private boolean canReplace(List<Node> replicas, Node source, Node receiver, int maxNewPeers) {
-return keepsPeerLimit(replicas, source, receiver, maxNewPeers) && keepsSeparation(replicas, source, receiver, node -> node.rack) && keepsSeparation(replicas, source, receiver, node -> node.host);
-}
+        return keepsPeerLimit(replicas, source, receiver, maxNewPeers)
+                && keepsSeparation(replicas, source, receiver, node -> node.rack)
+                && keepsSeparation(replicas, source, receiver, node -> node.host);
+    }
 
-private boolean keepsPeerLimit(List<Node> replicas, Node source, Node receiver, int maxNewPeers) {
+    private boolean keepsPeerLimit(List<Node> replicas, Node source, Node receiver, int maxNewPeers) {
         int newPeerCount = 0;
         for (Node other : replicas) {
             if (!other.equals(source) && !receiver.sharedCounts.containsKey(other.brokerId)) {
@@ -268,7 +282,8 @@ private boolean keepsPeerLimit(List<Node> replicas, Node source, Node receiver, 
                     Node leader = replicas.getFirst();
                     Node follower = replicas.get(index);
                     if (leader.active
-                            && follower.active && !pinnedPartitions.contains(assignment.partitionId())
+                            && follower.active
+                            && !pinnedPartitions.contains(assignment.partitionId())
                             && leader.preferredCount > follower.preferredCount + 1
                             && (leader.preferredCount > mean + tolerance
                                     || follower.preferredCount < mean - tolerance)) {
@@ -295,10 +310,13 @@ private boolean keepsPeerLimit(List<Node> replicas, Node source, Node receiver, 
     }
 
     private record Assignment(PartitionId partitionId, List<Node> original, List<Node> replicas) {
-boolean isInSameLeaderBlock(Assignment other) {
-return partitionId.topicId().equals(other.partitionId.topicId()) && partitionId.index() / ReplicaPlacer.LEADER_BLOCK_SIZE == other.partitionId.index() / ReplicaPlacer.LEADER_BLOCK_SIZE && original.getFirst().equals(other.original.getFirst());
-}
-}
+        boolean isInSameLeaderBlock(Assignment other) {
+            return partitionId.topicId().equals(other.partitionId.topicId())
+                    && partitionId.index() / ReplicaPlacer.LEADER_BLOCK_SIZE
+                            == other.partitionId.index() / ReplicaPlacer.LEADER_BLOCK_SIZE
+                    && original.getFirst().equals(other.original.getFirst());
+        }
+    }
 
     private static final class Node {
         private final int brokerId;

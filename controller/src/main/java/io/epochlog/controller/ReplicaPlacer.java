@@ -79,7 +79,8 @@ final class ReplicaPlacer {
             Node leader = leaderOrder.get(nextLeaderIndex++ % leaderOrder.size());
             boolean isBlock = assignments.size() >= blocksStart && assignments.size() < blocksEnd;
             for (int remaining = isBlock ? LEADER_BLOCK_SIZE : 1; remaining > 0; remaining--) {
-                assignments.add(selectReplicas(leader, replicationFactor)); }
+                assignments.add(selectReplicas(leader, replicationFactor));
+            }
         }
         return assignments;
     }

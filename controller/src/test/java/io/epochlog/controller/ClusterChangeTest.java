@@ -51,11 +51,11 @@ class ClusterChangeTest {
     @Test
     void returnsLeadershipGradually() {
         cluster.createTopic("t", 1_000);
-cluster.killBrokers(1);
-cluster.startBrokers(1);
-assertThat(cluster.waitUntil(() -> countLeaderships(1) > 0)).isGreaterThan(4_900);
+        cluster.killBrokers(1);
+        cluster.startBrokers(1);
+        assertThat(cluster.waitUntil(() -> countLeaderships(1) > 0)).isGreaterThan(4_900);
         assertThat(countLeaderships(1)).isEqualTo(48);
-assertThat(listRoundSizes(200, 1_500)).containsExactly(112L, 40L);
+        assertThat(listRoundSizes(200, 1_500)).containsExactly(112L, 40L);
     }
 
     @Test
@@ -100,7 +100,8 @@ assertThat(listRoundSizes(200, 1_500)).containsExactly(112L, 40L);
         while (countLeaderships(1) != finalCount) {
             long previousCount = countLeaderships(1);
             assertThat(cluster.waitUntil(() -> countLeaderships(1) != previousCount))
-                    .isBetween(expectedPauseMs, expectedPauseMs + 299); sizes.add(Math.abs(countLeaderships(1) - previousCount));
+                    .isBetween(expectedPauseMs, expectedPauseMs + 299);
+            sizes.add(Math.abs(countLeaderships(1) - previousCount));
         }
         return sizes;
     }

@@ -64,19 +64,28 @@ class RebalancePlannerTest {
     }
 
     @ParameterizedTest
-@CsvSource({
-// brokers, added brokers, racks, partitions, least percentage of intact blocks (the peer limit lowers it)
-"3, 1, 1, 1332, 98", "3, 3, 3, 96, 98", "9, 3, 3, 900, 98", "30, 6, 3, 6000, 90", "90, 3, 3, 9720, 85"})
-void keepsOneLeaderForConsecutivePartitions(int brokerCount, int addedCount, int rackCount, int partitionCount, long minPercent) { addBrokers(0, brokerCount, rackCount);
-createPartitions(partitionCount);
-addBrokers(brokerCount, addedCount, rackCount);
+    @CsvSource({
+        // brokers, added brokers, racks, partitions, least percentage of intact blocks (the peer limit lowers it)
+        "3, 1, 1, 1332, 98",
+        "3, 3, 3, 96, 98",
+        "9, 3, 3, 900, 98",
+        "30, 6, 3, 6000, 90",
+        "90, 3, 3, 9720, 85"
+    })
+    void keepsOneLeaderForConsecutivePartitions(
+            int brokerCount, int addedCount, int rackCount, int partitionCount, long minPercent) {
+        addBrokers(0, brokerCount, rackCount);
+        createPartitions(partitionCount);
+        addBrokers(brokerCount, addedCount, rackCount);
 
-assignments.putAll(planReassignments());
+        assignments.putAll(planReassignments());
 
-assertThat(ReplicaPlacerTest.countLeaderBlocks(List.copyOf(assignments.values()))).isGreaterThanOrEqualTo(partitionCount / 4 * minPercent / 100);
-}
+        assertThat(ReplicaPlacerTest.countLeaderBlocks(List.copyOf(assignments.values())))
+                .isGreaterThanOrEqualTo(partitionCount / 4 * minPercent / 100);
+    }
 
-@Test void takesReplicasOnlyFromTheAddedBrokersRack() {
+    @Test
+    void takesReplicasOnlyFromTheAddedBrokersRack() {
         addBrokers(0, 3, 3);
         createPartitions(100);
         addBrokers(3, 1, 3);

@@ -32,8 +32,10 @@ final class ApiVersionsHandler implements RequestDecoder {
             return exchange -> exchange.sendResponse(createResponse(Errors.UNSUPPORTED_VERSION), (short) 0);
         }
         ApiVersionsRequestData request = new ApiVersionsRequestData(new ByteBufferAccessor(body), version);
-        return exchange -> { exchange.getSession().setClientSoftwareName(request.clientSoftwareName());
-exchange.sendResponse(createResponse(isMisrouted(request) ? Errors.REBOOTSTRAP_REQUIRED : Errors.NONE)); };
+        return exchange -> {
+            exchange.getSession().setClientSoftwareName(request.clientSoftwareName());
+            exchange.sendResponse(createResponse(isMisrouted(request) ? Errors.REBOOTSTRAP_REQUIRED : Errors.NONE));
+        };
     }
 
     /** KIP-1242: the client expected another cluster or broker at this address. */

@@ -46,9 +46,11 @@ public final class BatchingDelay {
     }
 
     /** Returns whether even the longest delay leaves the utilization above its target. */
-public boolean isAtMaximum() { return maxDelayNanos > 0 && delayNanos == maxDelayNanos; }
+    public boolean isAtMaximum() {
+        return maxDelayNanos > 0 && delayNanos == maxDelayNanos;
+    }
 
-/** Sets the upper bound, which is 0 until then. */
+    /** Sets the upper bound, which is 0 until then. */
     public void setMaxDelayMs(long maxDelayMs) {
         maxDelayNanos = TimeUnit.MILLISECONDS.toNanos(maxDelayMs);
     }

@@ -1,29 +1,33 @@
 package io.epochlog.cli.operator;
 
-import java.util.ArrayList;
-import io.epochlog.launcher.Polling;
-import picocli.CommandLine.Model.CommandSpec;
-import java.util.Map;
-import picocli.CommandLine.Parameters;
+import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.cli.OutputOptions;
+import io.epochlog.launcher.Polling;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import io.epochlog.cli.CommandException;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Option;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import java.util.Optional;
-import java.util.Collections;
-import java.time.Duration;
-import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.PartitionState;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import io.epochlog.cli.OutputOptions;
-import java.util.Set;
+
 /** Waits until every partition would stay writable without the given brokers. It reserves nothing. */
-@Command(name = "await-safe-stop", description = "Wait until stopping the brokers would leave every partition writable. Exits with 1 after --wait.")
+@Command(
+        name = "await-safe-stop",
+        description =
+                "Wait until stopping the brokers would leave every partition writable. Exits with 1 after --wait.")
 final class BrokerAwaitSafeStopCommand implements Runnable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -52,7 +56,8 @@ final class BrokerAwaitSafeStopCommand implements Runnable {
             throw new ParameterException(command.commandLine(), "give a broker ID or --rack");
         }
         Set<Integer> stoppingIds = ClusterView.queryCluster(connection, this::selectBrokers);
-        Optional<String> problem = Polling.pollUntil(maxWait, POLL_INTERVAL, () -> queryProblem(stoppingIds), Optional::isEmpty);
+        Optional<String> problem =
+                Polling.pollUntil(maxWait, POLL_INTERVAL, () -> queryProblem(stoppingIds), Optional::isEmpty);
         if (problem.isPresent()) {
             throw new CommandException("brokers " + stoppingIds + " are not safe to stop: " + problem.get());
         }
@@ -62,12 +67,15 @@ final class BrokerAwaitSafeStopCommand implements Runnable {
     private Set<Integer> selectBrokers(ClusterView cluster) {
         Set<Integer> selectedIds = new TreeSet<>();
         if (rack != null) {
-            cluster.getBrokers().stream().filter(broker -> broker.profile().rack().equals(rack)).forEach(broker -> selectedIds.add(broker.identity().brokerId()));
+            cluster.getBrokers().stream()
+                    .filter(broker -> broker.profile().rack().equals(rack))
+                    .forEach(broker -> selectedIds.add(broker.identity().brokerId()));
             if (selectedIds.isEmpty()) {
                 throw new CommandException("no broker has rack '" + rack + "'");
             }
         }
-        brokerIds.forEach(brokerId -> selectedIds.add(cluster.getBroker(brokerId).identity().brokerId()));
+        brokerIds.forEach(brokerId ->
+                selectedIds.add(cluster.getBroker(brokerId).identity().brokerId()));
         return selectedIds;
     }
 
@@ -90,12 +98,17 @@ final class BrokerAwaitSafeStopCommand implements Runnable {
             int requiredCount = topic.config().getMinInSyncReplicas();
             for (int index = 0; index < topic.partitions().size(); index++) {
                 PartitionState partition = topic.partitions().get(index);
-                long remainingCount = partition.isr().stream().filter(member -> !stoppingIds.contains(member.brokerId()) && cluster.isLive(member)).count();
+                long remainingCount = partition.isr().stream()
+                        .filter(member -> !stoppingIds.contains(member.brokerId()) && cluster.isLive(member))
+                        .count();
                 if (remainingCount < requiredCount && !Collections.disjoint(partition.replicas(), stoppingIds)) {
-                    problems.add(topic.name() + "-" + index + " with " + remainingCount + " of min.insync.replicas=" + requiredCount);
+                    problems.add(topic.name() + "-" + index + " with " + remainingCount + " of min.insync.replicas="
+                            + requiredCount);
                 }
             }
         }
-        return problems.stream().findFirst().map(first -> problems.size() + " partitions would have too few in-sync replicas, such as " + first);
+        return problems.stream()
+                .findFirst()
+                .map(first -> problems.size() + " partitions would have too few in-sync replicas, such as " + first);
     }
 }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
         subcommands = {
             BrokerCommand.ListCommand.class,
             BrokerAwaitSafeStopCommand.class,
-BrokerDrainCommand.class,
+            BrokerDrainCommand.class,
             BrokerDecommissionCommand.class,
             BrokerCommand.DeclareLostCommand.class
         })

@@ -1,6 +1,5 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
@@ -17,6 +16,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -57,7 +57,7 @@ public final class ControllerClient implements ControllerChannel {
     private final MetadataReplica replica;
     private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
     private final PendingRequests requests;
-private final ElectionWaiters electionWaiters;
+    private final ElectionWaiters electionWaiters;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
     private Runnable recoveryListener = () -> {};
@@ -95,7 +95,7 @@ private final ElectionWaiters electionWaiters;
                         "Incarnations of this broker that a recovery of the metadata ended.");
         processId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
         electionWaiters = new ElectionWaiters(runtime.loop(), this::getImage);
-requests = new PendingRequests(runtime.loop(), this::describeDelay);
+        requests = new PendingRequests(runtime.loop(), this::describeDelay);
         links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
         store = new MetadataStore(runtime, links::sendChangedReport);
         replica = new MetadataReplica(store, this::publishUpdate);
@@ -135,9 +135,13 @@ requests = new PendingRequests(runtime.loop(), this::describeDelay);
         stabilityWaiters.awaitStability(getImage(), task);
     }
 
-    @Override public void awaitElections(Runnable task) { electionWaiters.awaitElections(task); }
+    @Override
+    public void awaitElections(Runnable task) {
+        electionWaiters.awaitElections(task);
+    }
 
-@Override public boolean isLogLost(PartitionId partitionId) {
+    @Override
+    public boolean isLogLost(PartitionId partitionId) {
         return store.getLostLogs().containsLog(partitionId);
     }
 
@@ -233,8 +237,10 @@ requests = new PendingRequests(runtime.loop(), this::describeDelay);
                     diskStatus.getDurableWalPosition(),
                     diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull()));
-        if (runtime.batchingDelay().isAtMaximum() && !links.isActiveBelowVersion(FeatureVersion.V2)) { links.sendToActive(new BrokerMessage.Saturated()); }
-} else if (attempt != null) {
+            if (runtime.batchingDelay().isAtMaximum() && !links.isActiveBelowVersion(FeatureVersion.V2)) {
+                links.sendToActive(new BrokerMessage.Saturated());
+            }
+        } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
                     processId, sequence, links.getStatedIncarnation(), profile, attempt.report()));
         }
@@ -332,7 +338,7 @@ requests = new PendingRequests(runtime.loop(), this::describeDelay);
                 update.image().getIndex(),
                 runtime.loop().getMonotonicMs() - startMs);
         stabilityWaiters.handleImage(update.image());
-electionWaiters.reviewWaiters();
+        electionWaiters.reviewWaiters();
         completeRegistration();
         requests.handleImage(update.image().getIndex());
     }
@@ -388,7 +394,7 @@ electionWaiters.reviewWaiters();
             switch (message) {
                 case ControllerMessage.Registered registered -> handleRegistered(registered);
                 case ControllerMessage.HeartbeatAck ack -> handleAck(ack);
-case ControllerMessage.ElectionsExpected expected -> electionWaiters.expectFailure(expected.broker());
+                case ControllerMessage.ElectionsExpected expected -> electionWaiters.expectFailure(expected.broker());
                 case ControllerMessage.Deltas deltas -> replica.applyDeltas(deltas.deltas());
                 case ControllerMessage.Reply reply ->
                     requests.handleReply(reply, getImage().getIndex());

@@ -1,15 +1,16 @@
 package io.epochlog.controller.client;
 
-import java.util.HashSet;
-import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.epochlog.runtime.EventLoop;
 import io.epochlog.metadata.BrokerIncarnation;
-import java.util.Set;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Tasks that wait until the image shows the failures that the active controller expects. Confined to the state thread. */
 final class ElectionWaiters {
     private static final long TIMEOUT_MS = 500;
@@ -24,7 +25,10 @@ final class ElectionWaiters {
     private @Nullable Timer timeout;
     private long suppressionEndMs;
 
-    ElectionWaiters(EventLoop loop, Supplier<MetadataImage> image) { this.loop = loop; this.image = image; }
+    ElectionWaiters(EventLoop loop, Supplier<MetadataImage> image) {
+        this.loop = loop;
+        this.image = image;
+    }
 
     void expectFailure(BrokerIncarnation broker) {
         if (loop.getMonotonicMs() < suppressionEndMs || !image.get().isLive(broker)) {
@@ -41,7 +45,11 @@ final class ElectionWaiters {
     }
 
     void awaitElections(Runnable task) {
-        if (suspects.isEmpty()) { task.run(); } else { waiters.add(task); }
+        if (suspects.isEmpty()) {
+            task.run();
+        } else {
+            waiters.add(task);
+        }
     }
 
     /** Call after each metadata update. Each waiter is a separate task, so that the new leaders' proposals are sent first. */

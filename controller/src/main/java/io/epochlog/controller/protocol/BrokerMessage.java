@@ -70,7 +70,8 @@ public sealed interface BrokerMessage {
     @WireTag(7)
     record ProbeAnswer(UUID processId) implements BrokerMessage {}
 
-/** Follows each heartbeat of a broker that has no CPU time to spare, and delays the return of its leaderships. */
-@WireTag(190) @Since(2)
-record Saturated() implements BrokerMessage {}
+    /** Follows each heartbeat of a broker that has no CPU time to spare, and delays the return of its leaderships. */
+    @WireTag(190)
+    @Since(2)
+    record Saturated() implements BrokerMessage {}
 }

@@ -75,9 +75,10 @@ public sealed interface ControllerMessage {
     @WireTag(8)
     record Probe() implements ControllerMessage {}
 
-/** The connection of the live {@code broker} has closed, so its process has probably ended. No safety rule depends on it. */
-@WireTag(190) @Since(2)
-record ElectionsExpected(BrokerIncarnation broker) implements ControllerMessage {}
+    /** The connection of the live {@code broker} has closed, so its process has probably ended. No safety rule depends on it. */
+    @WireTag(190)
+    @Since(2)
+    record ElectionsExpected(BrokerIncarnation broker) implements ControllerMessage {}
 
     /**
      * The encoded {@link RecordList} that leads from the image at {@code previousIndex} to that at {@code index}.

@@ -35,7 +35,7 @@ final class EncodedTopicMetadata {
     private static final short FIRST_FLEXIBLE_VERSION = 9;
 
     private final short version;
-private final boolean omitsLeaderErrors;
+    private final boolean omitsLeaderErrors;
     private final BitSet changedPartitions = new BitSet();
     private final Set<Integer> changedBrokerIds = new HashSet<>();
     private Block[] blocks = new Block[0];
@@ -46,7 +46,9 @@ private final boolean omitsLeaderErrors;
     @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
     private record Block(byte[] bytes, int[] endPositions) {}
 
-    EncodedTopicMetadata(MetadataFormat format) { version = format.version(); omitsLeaderErrors = format.omitsLeaderErrors();
+    EncodedTopicMetadata(MetadataFormat format) {
+        version = format.version();
+        omitsLeaderErrors = format.omitsLeaderErrors();
     }
 
     void markPartitionChanged(int partitionIndex) {
@@ -93,10 +95,13 @@ private final boolean omitsLeaderErrors;
         for (int slot = 0; slot < endPositions.length; slot++) {
             int index = firstIndex + slot;
             if (changedPartitions.get(index)) {
-                MetadataResponsePartition partition = describePartition(image, partitions.get(index)).setPartitionIndex(index);
-if (omitsLeaderErrors) { partition.setErrorCode(Errors.NONE.code()); }
-ByteBuffer entry = MessageUtil.toByteBufferAccessor(partition, version)
-                        .buffer();
+                MetadataResponsePartition partition =
+                        describePartition(image, partitions.get(index)).setPartitionIndex(index);
+                if (omitsLeaderErrors) {
+                    partition.setErrorCode(Errors.NONE.code());
+                }
+                ByteBuffer entry =
+                        MessageUtil.toByteBufferAccessor(partition, version).buffer();
                 output.write(entry.array(), entry.arrayOffset(), entry.remaining());
             } else {
                 Block oldBlock = blocks[blockIndex];

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.session.Exchange;
+
 /**
  * What the encoding of a topic's Metadata entry depends on.
  *
@@ -15,6 +16,9 @@ record MetadataFormat(short version, boolean omitsLeaderErrors) {
      * while it uses that partition. Sarama and franz-go need the code to send records without a key elsewhere.
      */
     static MetadataFormat selectFormat(Exchange exchange) {
-        return new MetadataFormat(exchange.getVersion(), exchange.getVersion() >= FIRST_VERSION_WITHOUT_LEADER_ERRORS && exchange.getSession().isJavaClient());
+        return new MetadataFormat(
+                exchange.getVersion(),
+                exchange.getVersion() >= FIRST_VERSION_WITHOUT_LEADER_ERRORS
+                        && exchange.getSession().isJavaClient());
     }
 }

@@ -220,11 +220,9 @@ public final class MetadataHandler {
         private void sendTopics() {
             MetadataImage image = context.getImage();
             MetadataResponseData response = describeBrokers(image);
-MetadataFormat format = MetadataFormat.selectFormat(exchange);
+            MetadataFormat format = MetadataFormat.selectFormat(exchange);
             if (requestedTopics == null) {
-                image.getTopics()
-                        .forEach(topic ->
-                                response.topics().add(cache.getResponseTopic(image, topic, format)));
+                image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, format)));
             } else {
                 response.setTopics(
                         new MetadataResponseTopicCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));

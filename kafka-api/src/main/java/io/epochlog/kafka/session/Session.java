@@ -55,7 +55,7 @@ public final class Session implements ClientSession {
 
     private boolean registered;
     private boolean producer;
-private boolean javaClient;
+    private boolean javaClient;
     private boolean readingPaused;
     private boolean queued;
     private boolean closed;
@@ -157,11 +157,15 @@ private boolean javaClient;
     }
 
     /** Returns whether ApiVersions named Apache Kafka's Java client. */
-public boolean isJavaClient() { return javaClient; }
+    public boolean isJavaClient() {
+        return javaClient;
+    }
 
-public void setClientSoftwareName(String name) { javaClient = name.equals("apache-kafka-java"); }
+    public void setClientSoftwareName(String name) {
+        javaClient = name.equals("apache-kafka-java");
+    }
 
-public boolean isClosed() {
+    public boolean isClosed() {
         return closed;
     }
 

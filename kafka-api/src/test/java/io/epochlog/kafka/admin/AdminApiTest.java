@@ -1,7 +1,5 @@
 package io.epochlog.kafka.admin;
 
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.Requests;
@@ -21,6 +19,8 @@ import io.epochlog.storage.EpochEntry;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -82,22 +82,26 @@ class AdminApiTest {
     }
 
     @Test
-void omitsTheErrorOfALeaderlessPartitionOnlyForTheJavaClient() {
-TestClient javaClient = cluster.connectClient(1);
-javaClient.callApi(new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"), ApiVersionsResponseData.class);
-client.callApi(new ApiVersionsRequestData().setClientSoftwareName("sarama"), ApiVersionsResponseData.class);
-cluster.moveLeader(topic, 1, 3);
-cluster.controller.setBrokerLive(3, false);
-cluster.simulation.runForMs(2);
+    void omitsTheErrorOfALeaderlessPartitionOnlyForTheJavaClient() {
+        TestClient javaClient = cluster.connectClient(1);
+        javaClient.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"), ApiVersionsResponseData.class);
+        client.callApi(new ApiVersionsRequestData().setClientSoftwareName("sarama"), ApiVersionsResponseData.class);
+        cluster.moveLeader(topic, 1, 3);
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(2);
 
-MetadataResponsePartition partition = fetchTopicMetadata(javaClient, "events").partitions().get(1);
+        MetadataResponsePartition partition =
+                fetchTopicMetadata(javaClient, "events").partitions().get(1);
 
-assertThat(partition.leaderId()).isEqualTo(-1);
-assertThat(partition.errorCode()).isZero();
-assertThat(fetchTopicMetadata(client, "events").partitions().get(1).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
-}
+        assertThat(partition.leaderId()).isEqualTo(-1);
+        assertThat(partition.errorCode()).isZero();
+        assertThat(fetchTopicMetadata(client, "events").partitions().get(1).errorCode())
+                .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    }
 
-@Test void reportsUnknownTopicOnlyFromCurrentImage() {
+    @Test
+    void reportsUnknownTopicOnlyFromCurrentImage() {
         cluster.getBroker(2).channel().updateDelayMs = 5_000;
         assertThat(createTopic(client, createTopicSpec("new"), 7).errorCode()).isZero();
         TestClient otherClient = cluster.connectClient(2);

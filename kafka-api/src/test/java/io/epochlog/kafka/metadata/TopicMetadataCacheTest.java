@@ -54,7 +54,8 @@ class TopicMetadataCacheTest {
                 records.add(createRecord());
             }
             applyRecords(records);
-            cache.getResponseTopic(image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), new MetadataFormat(version, false));
+            cache.getResponseTopic(
+                    image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), new MetadataFormat(version, false));
             assertThat(encodeTopic(actual, version)).isEqualTo(encodeTopic(expected, version));
         }
         assertThat(partitionCount).isGreaterThan(128);

@@ -44,9 +44,11 @@ public interface ControllerChannel {
     }
 
     /** Runs {@code task} once no broker is live whose failure the controller expects, or after a timeout; usually inside this call. */
-default void awaitElections(Runnable task) { task.run(); }
+    default void awaitElections(Runnable task) {
+        task.run();
+    }
 
-/** R16: returns whether the local log lost data and has not rejoined the ISR since. */
+    /** R16: returns whether the local log lost data and has not rejoined the ISR since. */
     default boolean isLogLost(PartitionId partitionId) {
         return false;
     }

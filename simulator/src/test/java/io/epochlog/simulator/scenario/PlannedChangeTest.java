@@ -1,34 +1,38 @@
 package io.epochlog.simulator.scenario;
 
-import static io.epochlog.simulator.scenario.Scenario.D;
-import static io.epochlog.simulator.scenario.Scenario.C;
-import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.A;
-import java.util.Objects;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.D;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.broker.BrokerNode;
+import io.epochlog.controller.ControllerSettings;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.BatchingDelay;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import io.epochlog.broker.BrokerNode;
-import org.junit.jupiter.api.Test;
 import java.util.Map;
-import io.epochlog.controller.ControllerSettings;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Collections;
-import io.epochlog.simulator.SimulatedCluster;
-import io.epochlog.simulator.NodeSettings;
-import java.util.UUID;
+import java.util.Objects;
 import java.util.Set;
-import io.epochlog.runtime.BatchingDelay;
-import java.util.ArrayList;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import io.epochlog.metadata.MetadataRecord;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 /** How often leadership changes make clients refresh, and when a restarted broker is ready. Times are virtual. */
 final class PlannedChangeTest {
     @Test
     void holdsMetadataOnABrokerThatSharesNoPartitionWithTheKilledOne() {
         ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
         int activeId = scenario.cluster.findActiveControllerId();
-        SimulatedCluster.CONTROLLER_IDS.stream().filter(id -> id != activeId).forEach(id -> scenario.getNode(id).stallLoops("", 150));
+        SimulatedCluster.CONTROLLER_IDS.stream()
+                .filter(id -> id != activeId)
+                .forEach(id -> scenario.getNode(id).stallLoops("", 150));
 
         scenario.getNode(A).kill();
         scenario.runForMs(20);
@@ -45,16 +49,27 @@ final class PlannedChangeTest {
         List<Set<UUID>> rounds = recordRounds(scenario);
         AtomicBoolean stopped = new AtomicBoolean();
 
-        scenario.getBroker(A).runtime().loop().execute(() -> scenario.getBroker(A).node().prepareStop(() -> stopped.set(true)));
+        scenario.getBroker(A)
+                .runtime()
+                .loop()
+                .execute(() -> scenario.getBroker(A).node().prepareStop(() -> stopped.set(true)));
         scenario.waitUntil(stopped::get);
 
-        assertThat(rounds).hasSizeBetween(2, 3).flatMap(topicIds -> topicIds).hasSize(5).doesNotHaveDuplicates();
+        assertThat(rounds)
+                .hasSizeBetween(2, 3)
+                .flatMap(topicIds -> topicIds)
+                .hasSize(5)
+                .doesNotHaveDuplicates();
 
         restartBroker(scenario);
         rounds.clear();
         scenario.runForMs(12_000);
 
-        assertThat(rounds).hasSizeBetween(2, 4).flatMap(topicIds -> topicIds).hasSize(5).doesNotHaveDuplicates();
+        assertThat(rounds)
+                .hasSizeBetween(2, 4)
+                .flatMap(topicIds -> topicIds)
+                .hasSize(5)
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -110,7 +125,16 @@ final class PlannedChangeTest {
 
     private static ClusterScenario createScenario(int partitionCount) {
         NodeSettings fixed = NodeSettings.FIXED_LEADERS;
-return new ClusterScenario(3, Collections.nCopies(partitionCount, List.of(A, B, C)), new NodeSettings(fixed.storage(), fixed.replication(), fixed.kafkaApi(), ControllerSettings.DEFAULTS, fixed.raft()), Map.of());
+        return new ClusterScenario(
+                3,
+                Collections.nCopies(partitionCount, List.of(A, B, C)),
+                new NodeSettings(
+                        fixed.storage(),
+                        fixed.replication(),
+                        fixed.kafkaApi(),
+                        ControllerSettings.DEFAULTS,
+                        fixed.raft()),
+                Map.of());
     }
 
     private static void restartBroker(ClusterScenario scenario) {
@@ -126,11 +150,17 @@ return new ClusterScenario(3, Collections.nCopies(partitionCount, List.of(A, B, 
             Set<UUID> topicIds = new HashSet<>();
             for (MetadataRecord record : update.records()) {
                 if (record instanceof MetadataRecord.PutPartition put
-                        && !Objects.equals(put.state().leader(), update.previousImage().findPartition(put.partitionId()).leader())) {
+                        && !Objects.equals(
+                                put.state().leader(),
+                                update.previousImage()
+                                        .findPartition(put.partitionId())
+                                        .leader())) {
                     topicIds.add(put.partitionId().topicId());
                 }
             }
-            if (!topicIds.isEmpty()) { rounds.add(topicIds); }
+            if (!topicIds.isEmpty()) {
+                rounds.add(topicIds);
+            }
         });
         return rounds;
     }

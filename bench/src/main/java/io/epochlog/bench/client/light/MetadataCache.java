@@ -1,6 +1,5 @@
 package io.epochlog.bench.client.light;
 
-import org.apache.kafka.common.errors.InvalidMetadataException;
 import io.epochlog.bench.client.RunNames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
@@ -80,7 +80,8 @@ final class MetadataCache {
         TopicLeaders leaders = new TopicLeaders(topicId, readLength(body));
         for (int count = leaders.leaderIds.length; count > 0; count--) {
             short errorCode = body.getShort();
-leaders.hasPartitionError |= errorCode != 0 && Errors.forCode(errorCode).exception() instanceof InvalidMetadataException;
+            leaders.hasPartitionError |=
+                    errorCode != 0 && Errors.forCode(errorCode).exception() instanceof InvalidMetadataException;
             int partitionIndex = body.getInt();
             leaders.leaderIds[partitionIndex] = body.getInt();
             leaders.leaderEpochs[partitionIndex] = body.getInt();

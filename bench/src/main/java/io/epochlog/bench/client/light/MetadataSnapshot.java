@@ -26,9 +26,11 @@ final class MetadataSnapshot {
         return brokers;
     }
 
-    boolean hasPartitionError() { return topicsByIndex.values().stream().anyMatch(topic -> topic.hasPartitionError); }
+    boolean hasPartitionError() {
+        return topicsByIndex.values().stream().anyMatch(topic -> topic.hasPartitionError);
+    }
 
-int getTopicCount() {
+    int getTopicCount() {
         return topicsByIndex.size();
     }
 

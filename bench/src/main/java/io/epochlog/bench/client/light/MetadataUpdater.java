@@ -24,7 +24,7 @@ final class MetadataUpdater {
     private boolean isInFlight;
     private int handledDisconnectCount;
     private int unchangedCount;
-private int failureCount;
+    private int failureCount;
     private long backoffEndUs;
     private long expiryTimeUs = ClientNetwork.NEVER;
 
@@ -66,7 +66,9 @@ private int failureCount;
     void poll() {
         if (handledDisconnectCount != network.getDisconnectCount()) {
             handledDisconnectCount = network.getDisconnectCount();
-if (isRequested && !isInFlight && backoffEndUs <= ClientNetwork.getTimeUs()) { backoffEndUs = network.computeRetryTimeUs(failureCount++); }
+            if (isRequested && !isInFlight && backoffEndUs <= ClientNetwork.getTimeUs()) {
+                backoffEndUs = network.computeRetryTimeUs(failureCount++);
+            }
             isRequested = true;
         }
         if (isInFlight || !network.isDue(isRequested ? backoffEndUs : expiryTimeUs)) {
@@ -97,8 +99,8 @@ if (isRequested && !isInFlight && backoffEndUs <= ClientNetwork.getTimeUs()) { b
                     ClientNetwork.getTimeUs() + 1000 * network.getSettings().metadataMaxAgeMs();
         }
         failureCount = 0;
-finishAttempt(!isRequested && applySnapshot.getAsBoolean());
-isRequested |= received.hasPartitionError();
+        finishAttempt(!isRequested && applySnapshot.getAsBoolean());
+        isRequested |= received.hasPartitionError();
     }
 
     private void finishAttempt(boolean hasChanged) {

@@ -137,7 +137,9 @@ final class PartitionFetcher {
                         response.currentLeader().leaderId(),
                         response.currentLeader().leaderEpoch());
                 // With a new leader, the Java consumer drops the response before it looks at the error.
-if (partition.leader.getEpoch() == requested.leaderEpoch()) { metadata.requestUpdate(); }
+                if (partition.leader.getEpoch() == requested.leaderEpoch()) {
+                    metadata.requestUpdate();
+                }
             }
             // The Java consumer throws on any other code, retriable or not.
             default -> throw RequestErrors.createException("Fetch", error);

@@ -8,8 +8,8 @@ final class TopicLeaders {
     final int[] leaderIds;
     final int[] leaderEpochs;
 
-/** Whether any partition has an error after which the Java client refreshes again. */
-boolean hasPartitionError;
+    /** Whether any partition has an error after which the Java client refreshes again. */
+    boolean hasPartitionError;
 
     TopicLeaders(Uuid topicId, int partitionCount) {
         this.topicId = topicId;
