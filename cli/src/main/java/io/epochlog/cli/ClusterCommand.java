@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.operator.ClusterAddControllersCommand;
 import io.epochlog.cli.operator.ClusterFinalizeUpgradeCommand;
 import io.epochlog.cli.operator.ClusterRebalanceCommand;
 import io.epochlog.cli.operator.ClusterVerifyCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Spec;
             ClusterCommand.StartNodeCommand.class,
             ClusterCommand.StopNodeCommand.class,
             ClusterCommand.AddBrokerCommand.class,
+            ClusterAddControllersCommand.class,
             ClusterCommand.StopCommand.class,
             ClusterRebalanceCommand.class,
             ClusterRecoverCommand.class,

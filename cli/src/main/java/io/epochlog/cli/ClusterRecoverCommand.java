@@ -6,8 +6,6 @@ import io.epochlog.launcher.NodeSpec;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.server.RecoveryRunner;
-import io.epochlog.server.config.Catalog;
-import io.epochlog.server.config.ValueType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -105,12 +103,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     }
 
     private Map<Integer, Endpoint> parseBrokers() {
-        ValueType<Map<Integer, Endpoint>> type = Catalog.CONTROLLERS.type();
-        try {
-            return brokerList == null ? Map.of() : type.parser().apply(brokerList);
-        } catch (IllegalArgumentException _) {
-            throw new CommandException("--brokers=" + brokerList + " is not " + type.expectedForm());
-        }
+        return brokerList == null ? Map.of() : NodeLists.parseEndpoints("--brokers", brokerList);
     }
 
     private ClusterRecovery.Result recoverLocalCluster(LocalCluster cluster) throws Exception {

@@ -41,7 +41,10 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Nullable
     Integer brokerCount;
 
-    @Option(names = "--controllers", paramLabel = "COUNT", description = "Number of controllers. Default: 3.")
+    @Option(
+            names = "--controllers",
+            paramLabel = "COUNT",
+            description = "Number of controllers: 1, 3 or 5. Default: 3.")
     @Nullable
     Integer controllerCount;
 

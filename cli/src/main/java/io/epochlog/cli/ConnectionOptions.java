@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import io.epochlog.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.ConnectException;
@@ -46,6 +47,16 @@ public final class ConnectionOptions {
         return bootstrapServers != null
                 ? bootstrapServers
                 : getFileSettings().getOrDefault(BOOTSTRAP_SERVERS_KEY, DEFAULT_BOOTSTRAP_SERVERS);
+    }
+
+    /** Connects to {@code cluster} as its super user, unless options say otherwise. Call before any other method. */
+    public void useLocalCluster(LocalCluster cluster) {
+        if (bootstrapServers == null) {
+            bootstrapServers = cluster.getBootstrapServers();
+        }
+        if (commandConfig == null) {
+            fileSettings = cluster.getClientSettings();
+        }
     }
 
     public Duration getTimeout() {

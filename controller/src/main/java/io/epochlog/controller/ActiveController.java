@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,7 +33,7 @@ final class ActiveController {
     private static final int MAX_DESCRIBED_RECOVERIES = 1_000;
 
     private final NodeRuntime runtime;
-    private final Map<Integer, Endpoint> voters;
+
     private final ControllerSettings settings;
     private final Supplier<ControllerState> committedState;
     private final MetadataLog log;
@@ -58,13 +59,12 @@ final class ActiveController {
     ActiveController(
             NodeRuntime runtime,
             ControllerMetrics metrics,
-            Map<Integer, Endpoint> voters,
             ControllerSettings settings,
             MetadataLog log,
             Supplier<ControllerState> committedState,
             BrokerReports reports) {
         this.runtime = runtime;
-        this.voters = voters;
+
         this.log = log;
         this.settings = settings;
         this.committedState = committedState;
@@ -141,7 +141,7 @@ final class ActiveController {
     }
 
     boolean isVoter(int nodeId) {
-        return voters.containsKey(nodeId);
+        return log.getControllerEndpoints().containsKey(nodeId);
     }
 
     void runTick() {
@@ -232,6 +232,8 @@ final class ActiveController {
                 recordActivation(batch);
                 batch.addBarrier();
             }
+            case ControllerRequest.AddControllers add ->
+                ControllerAddition.addControllers(log, committedState.get().getImage(), add.endpoints());
             case ControllerRequest.RestoreLineages restore -> restoreLineages(batch, restore);
         }
         return reply;
@@ -289,6 +291,8 @@ final class ActiveController {
 
     private ControllerReply describeControllers(WriteBatch batch) {
         Set<PartitionId> leaderless = batch.getState().getPartitionIndex().leaderless();
+        Map<Integer, Endpoint> voters = new TreeMap<>(log.getControllerEndpoints());
+        voters.keySet().retainAll(log.listVoterIds());
         return new ControllerReply.ControllerStatus(
                 runtime.nodeId(),
                 voters,

@@ -7,6 +7,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The CONTROL connections of brokers, which stay open while the controller is a standby. Confined to the state thread. */
 final class ControlService {
+    /** Every broker's configuration lists a quorum that has not grown. */
+    private static final int MAX_UNANNOUNCED_CONTROLLER_COUNT = 3;
+
     private static final int IDLE_SESSION_TIMEOUTS = 10;
     private static final int MAX_PUSH_BYTES_PER_DELTA = 4 << 20;
 
@@ -33,6 +38,7 @@ final class ControlService {
     private final Set<Link> links = new LinkedHashSet<>();
     private @Nullable Function<PeerConnection, BrokerSession> sessionFactory;
     private @Nullable String inactiveReason;
+    private Map<Integer, Endpoint> controllerEndpoints = Map.of();
 
     /** {@code reportListener} gets each report, and returns whether its broker may be served. */
     ControlService(
@@ -63,6 +69,13 @@ final class ControlService {
 
     void setInactiveReason(@Nullable String reason) {
         inactiveReason = reason;
+    }
+
+    /** Each broker gets changed {@code endpoints} in answer to its next message. */
+    void setControllerEndpoints(Map<Integer, Endpoint> endpoints) {
+        if (endpoints.size() > MAX_UNANNOUNCED_CONTROLLER_COUNT && !endpoints.equals(controllerEndpoints)) {
+            controllerEndpoints = endpoints;
+        }
     }
 
     void announceDeactivation() {
@@ -137,6 +150,7 @@ final class ControlService {
         private @Nullable BrokerSession session;
         private long idleTicks;
         private boolean refusing;
+        private Map<Integer, Endpoint> sentEndpoints = Map.of();
 
         Link(PeerConnection connection) {
             this.connection = connection;
@@ -152,6 +166,7 @@ final class ControlService {
                 return;
             }
             BrokerMessage message = connection.decodeMessage(BrokerMessage.CODEC, bytes);
+            sendChangedEndpoints();
             if (message instanceof BrokerMessage.Ping ping) {
                 MetadataReport report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY);
                 reports.putReport(connection, report);
@@ -171,6 +186,13 @@ final class ControlService {
             if (session != null) {
                 announceElections(session.findLiveIdentity());
                 session.handleClose();
+            }
+        }
+
+        private void sendChangedEndpoints() {
+            if (!sentEndpoints.equals(controllerEndpoints) && connection.getProtocolVersion() >= FeatureVersion.V2) {
+                sentEndpoints = controllerEndpoints;
+                connection.sendMessage(ControllerMessage.CODEC, new ControllerMessage.Controllers(sentEndpoints));
             }
         }
 

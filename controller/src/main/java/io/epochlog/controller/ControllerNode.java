@@ -16,7 +16,6 @@ import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,7 +32,7 @@ public final class ControllerNode {
     private static final long WARNING_INTERVAL_MS = 10_000;
 
     private final NodeRuntime runtime;
-    private final Map<Integer, Endpoint> voters;
+
     private final ControllerSettings settings;
     private final ControllerMetrics controllerMetrics;
     private final DeltaLog deltaLog;
@@ -51,12 +50,10 @@ public final class ControllerNode {
     private long nextWarningMs;
 
     private ControllerNode(
-            NodeRuntime runtime,
-            Map<Integer, Endpoint> voters,
-            ControllerSettings settings,
-            Function<MetadataLog.Listener, MetadataLog> logFactory) {
+            NodeRuntime runtime, ControllerSettings settings, Function<MetadataLog.Listener, MetadataLog> logFactory) {
+
         this.runtime = runtime;
-        this.voters = new TreeMap<>(voters);
+
         this.settings = settings;
         controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
@@ -78,7 +75,7 @@ public final class ControllerNode {
             ControllerSettings settings,
             RaftSettings raftSettings) {
         ControllerNode node = new ControllerNode(
-                runtime, voters, settings, listener -> RaftMetadataLog.start(runtime, voters, raftSettings, listener));
+                runtime, settings, listener -> RaftMetadataLog.start(runtime, voters, raftSettings, listener));
         runtime.network().listen(PeerService.CONTROL, node.controlService::acceptConnection);
         runtime.network().listen(PeerService.METADATA, node.metadataService::acceptConnection);
         runtime.network().listen(PeerService.RECOVERY, RunningControllerResponder::new);
@@ -104,6 +101,10 @@ public final class ControllerNode {
     /** Returns whether this controller has caught up since it started (R13). */
     public boolean isCaughtUp() {
         return log.isCaughtUp();
+    }
+
+    public List<Integer> listVoterIds() {
+        return log.listVoterIds();
     }
 
     private void registerGauges(Metrics metrics) {
@@ -132,6 +133,10 @@ public final class ControllerNode {
 
     private void runTick() {
         controlService.runTick();
+        controlService.setControllerEndpoints(log.getControllerEndpoints());
+        if (activeController == null) {
+            controlService.setInactiveReason(log.findWaitReason());
+        }
         reviewActivation();
         if (activeController != null && active) {
             activeController.runTick();
@@ -220,7 +225,11 @@ public final class ControllerNode {
 
         @Override
         public void restoreSnapshot(long index, ByteBuffer snapshot) {
+            int previousGeneration = getImage().getGeneration();
             state = ControllerState.restoreFrom(snapshot);
+            if (getImage().getGeneration() != previousGeneration) {
+                guard.handleRecovery();
+            }
             appliedIndex = index;
             deltaLog.clearDeltas();
             metadataService.answerWaitingFetches();
@@ -233,8 +242,7 @@ public final class ControllerNode {
 
         @Override
         public void handleActivation() {
-            activeController =
-                    new ActiveController(runtime, controllerMetrics, voters, settings, log, () -> state, reports);
+            activeController = new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports);
             nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
             reviewActivation();
         }

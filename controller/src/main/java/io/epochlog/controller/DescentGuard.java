@@ -37,6 +37,12 @@ final class DescentGuard {
         confirmed = true;
     }
 
+    /** Four of five controllers can run on the old log until the recovered one starts and replaces it. */
+    void handleRecovery() {
+        confirmed = false;
+        localHaltReason = null;
+    }
+
     @Nullable
     String findHaltReason() {
         return localHaltReason != null ? localHaltReason : committedState.get().getHaltReason();

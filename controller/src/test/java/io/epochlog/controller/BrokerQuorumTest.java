@@ -10,6 +10,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.raft.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.AliasedNetwork;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.List;
@@ -174,7 +175,7 @@ class BrokerQuorumTest {
         node.kill();
         node.getDisk().wipe();
         return ClusterRecovery.recoverMetadata(
-                TestCluster.startRuntime(node),
+                AliasedNetwork.startRuntime(node),
                 new ClusterRecovery.Options(
                         cluster.voters.containsKey(nodeId)
                                 ? cluster.voters

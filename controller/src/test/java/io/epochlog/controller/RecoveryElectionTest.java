@@ -21,7 +21,7 @@ class RecoveryElectionTest {
 
     @Test
     void electsHighestPositionOnceAllHaveReported() {
-        cluster.cutPower(1, 2, 3);
+        cutPowerOfLeaderLast();
         assertThat(getState().leader()).isNull();
         assertThat(getState().epoch()).isEqualTo(1);
         restartBroker(1, 0, 100);
@@ -145,7 +145,7 @@ class RecoveryElectionTest {
 
     @Test
     void repeatsElectionWhenElectedLeaderDiesBeforeStart() {
-        cluster.cutPower(1, 2, 3);
+        cutPowerOfLeaderLast();
         cluster.getBroker(3).startsEpochs = false;
         restartBroker(1, 0, 100);
         restartBroker(2, 0, 101);
@@ -238,6 +238,14 @@ class RecoveryElectionTest {
 
     private PartitionState getState() {
         return cluster.getPartition(partitionId);
+    }
+
+    /** If the leader timed out one tick before a follower, that follower would be elected, which adds an epoch. */
+    private void cutPowerOfLeaderLast() {
+        cluster.getBroker(2).node.losePower();
+        cluster.getBroker(3).node.losePower();
+        cluster.runForMs(200);
+        cluster.cutPower(1, 2, 3);
     }
 
     private void removeCFromIsr() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.controller.client.RegistrationException;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.testkit.AliasedNetwork;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

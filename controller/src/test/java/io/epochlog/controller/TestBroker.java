@@ -15,6 +15,7 @@ import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.AliasedNetwork;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +57,7 @@ final class TestBroker implements BrokerDiskStatus {
     }
 
     void startProcess() {
-        NodeRuntime runtime = TestCluster.startRuntime(node);
+        NodeRuntime runtime = AliasedNetwork.startRuntime(node);
         Endpoint endpoint = new Endpoint("localhost", node.getNodeId());
         client = new ControllerClient(
                 runtime,

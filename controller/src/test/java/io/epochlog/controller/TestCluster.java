@@ -9,9 +9,8 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.raft.RaftSettings;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.AliasedNetwork;
 import io.epochlog.testkit.Simulation;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -55,18 +54,6 @@ final class TestCluster {
         runForMs(2_000);
     }
 
-    static NodeRuntime startRuntime(SimulatedNode node) {
-        NodeRuntime runtime = node.start();
-        return new NodeRuntime(
-                node.getNodeId() % AliasedNetwork.DUPLICATE_OFFSET,
-                runtime.loop(),
-                runtime.threads(),
-                runtime.disk(),
-                new AliasedNetwork(runtime.network()),
-                runtime.random(),
-                runtime.metrics());
-    }
-
     static Map<PartitionId, PartitionState> listPartitions(MetadataImage image) {
         Map<PartitionId, PartitionState> partitions = new LinkedHashMap<>();
         for (Topic topic : image.getTopics()) {
@@ -81,7 +68,8 @@ final class TestCluster {
     void startController(int controllerId) {
         controllers.put(
                 controllerId,
-                ControllerNode.start(startRuntime(simulation.getNode(controllerId)), voters, settings, raftSettings));
+                ControllerNode.start(
+                        AliasedNetwork.startRuntime(simulation.getNode(controllerId)), voters, settings, raftSettings));
     }
 
     TestBroker getBroker(int machineId) {

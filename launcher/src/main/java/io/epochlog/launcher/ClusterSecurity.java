@@ -105,7 +105,8 @@ public record ClusterSecurity(ClusterDirectory directory) {
         CertificateAuthority peerAuthority = new CertificateAuthority("epochlog nodes");
         peerAuthority.writeCertificate(getFile(PEER_CA_FILE));
         Set<String> hosts = new TreeSet<>(List.of("localhost"));
-        for (NodeSpec node : spec.listNodes()) {
+        // The authority's key is not stored, so controllers that may be added later get their certificates now.
+        for (NodeSpec node : (spec.controllerCount() == 3 ? spec.withAddedControllers() : spec).listNodes()) {
             peerAuthority.issueCertificate("epochlog-node-" + node.id(), List.of(), getNodeCertificateFile(node.id()));
             hosts.add(node.host());
         }

@@ -1,5 +1,6 @@
 package io.epochlog.launcher;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,10 @@ import java.util.stream.Collectors;
  * The layout of a local cluster. Brokers have the IDs 0 to {@code brokerCount - 1}, controllers start at
  * {@link #FIRST_CONTROLLER_ID}. Ports are contiguous from {@code basePort}: the brokers' Kafka ports, their peer
  * ports, their metrics ports, then a peer port and a metrics port for each controller, then
- * three ports for each broker that was added later.
+ * three ports for each broker and two for each controller that was added later, in the order of their addition.
  *
  * @param addedBrokerCount how many of {@code brokerCount} were added after the first start
+ * @param brokerCountAtGrowth {@code brokerCount} when the last two controllers were added, or 0 if none were
  * @param brokerCpus one taskset CPU list for each broker, or none
  * @param settings configuration keys of every node
  * @param jvmOptions options that follow those of the role's jvm-options file
@@ -22,21 +24,33 @@ public record ClusterSpec(
         int brokerCount,
         int addedBrokerCount,
         int controllerCount,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int brokerCountAtGrowth,
         int basePort,
         List<String> brokerCpus,
         Map<String, String> settings,
         List<String> jvmOptions,
         Map<Integer, NodeOverrides> nodeOverrides) {
     public static final int FIRST_CONTROLLER_ID = 1000;
-    public static final ClusterSpec DEFAULTS = new ClusterSpec(3, 0, 3, 9092, List.of(), Map.of(), List.of(), Map.of());
+    public static final ClusterSpec DEFAULTS =
+            new ClusterSpec(3, 0, 3, 0, 9092, List.of(), Map.of(), List.of(), Map.of());
 
     private static final int MIN_BROKER_COUNT = 3;
+    private static final int CONTROLLER_COUNT_BEFORE_GROWTH = 3;
+    private static final int MAX_CONTROLLER_COUNT = 5;
     private static final int MAX_PORT = 65_535;
     private static final Pattern CPU_LIST = Pattern.compile("\\d+(-\\d+)?(,\\d+(-\\d+)?)*");
 
     public ClusterSpec withBrokerCount(int count) {
         return new ClusterSpec(
-                count, addedBrokerCount, controllerCount, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
+                count,
+                addedBrokerCount,
+                controllerCount,
+                brokerCountAtGrowth,
+                basePort,
+                brokerCpus,
+                settings,
+                jvmOptions,
+                nodeOverrides);
     }
 
     /** Returns the layout with one more broker. All other nodes keep their ports. */
@@ -45,6 +59,27 @@ public record ClusterSpec(
                 brokerCount + 1,
                 addedBrokerCount + 1,
                 controllerCount,
+                brokerCountAtGrowth,
+                basePort,
+                brokerCpus,
+                settings,
+                jvmOptions,
+                nodeOverrides);
+    }
+
+    /** Returns the layout with five controllers instead of three, which may be this one. All other nodes keep their ports. */
+    public ClusterSpec withAddedControllers() {
+        if (brokerCountAtGrowth > 0) {
+            return this;
+        }
+        if (controllerCount != CONTROLLER_COUNT_BEFORE_GROWTH) {
+            throw new LauncherException("only a quorum of 3 controllers can grow, but controllers=" + controllerCount);
+        }
+        return new ClusterSpec(
+                brokerCount,
+                addedBrokerCount,
+                MAX_CONTROLLER_COUNT,
+                brokerCount,
                 basePort,
                 brokerCpus,
                 settings,
@@ -54,12 +89,28 @@ public record ClusterSpec(
 
     public ClusterSpec withControllerCount(int count) {
         return new ClusterSpec(
-                brokerCount, addedBrokerCount, count, basePort, brokerCpus, settings, jvmOptions, nodeOverrides);
+                brokerCount,
+                addedBrokerCount,
+                count,
+                brokerCountAtGrowth,
+                basePort,
+                brokerCpus,
+                settings,
+                jvmOptions,
+                nodeOverrides);
     }
 
     public ClusterSpec withBasePort(int port) {
         return new ClusterSpec(
-                brokerCount, addedBrokerCount, controllerCount, port, brokerCpus, settings, jvmOptions, nodeOverrides);
+                brokerCount,
+                addedBrokerCount,
+                controllerCount,
+                brokerCountAtGrowth,
+                port,
+                brokerCpus,
+                settings,
+                jvmOptions,
+                nodeOverrides);
     }
 
     public ClusterSpec withBrokerCpus(List<String> cpuLists) {
@@ -67,6 +118,7 @@ public record ClusterSpec(
                 brokerCount,
                 addedBrokerCount,
                 controllerCount,
+                brokerCountAtGrowth,
                 basePort,
                 cpuLists,
                 settings,
@@ -82,6 +134,7 @@ public record ClusterSpec(
                 brokerCount,
                 addedBrokerCount,
                 controllerCount,
+                brokerCountAtGrowth,
                 basePort,
                 brokerCpus,
                 merged,
@@ -91,14 +144,30 @@ public record ClusterSpec(
 
     public ClusterSpec withJvmOptions(List<String> options) {
         return new ClusterSpec(
-                brokerCount, addedBrokerCount, controllerCount, basePort, brokerCpus, settings, options, nodeOverrides);
+                brokerCount,
+                addedBrokerCount,
+                controllerCount,
+                brokerCountAtGrowth,
+                basePort,
+                brokerCpus,
+                settings,
+                options,
+                nodeOverrides);
     }
 
     public ClusterSpec withNodeOverrides(int nodeId, NodeOverrides overrides) {
         Map<Integer, NodeOverrides> merged = new TreeMap<>(nodeOverrides);
         merged.put(nodeId, overrides);
         return new ClusterSpec(
-                brokerCount, addedBrokerCount, controllerCount, basePort, brokerCpus, settings, jvmOptions, merged);
+                brokerCount,
+                addedBrokerCount,
+                controllerCount,
+                brokerCountAtGrowth,
+                basePort,
+                brokerCpus,
+                settings,
+                jvmOptions,
+                merged);
     }
 
     /** Puts broker N into rack N modulo {@code rackCount}. */
@@ -127,7 +196,8 @@ public record ClusterSpec(
         int initialCount = brokerCount - addedBrokerCount;
         for (int id = 0; id < brokerCount; id++) {
             boolean isAdded = id >= initialCount;
-            int kafkaPort = basePort + (isAdded ? 3 * id + 2 * controllerCount : id);
+            int earlierControllerCount = id < brokerCountAtGrowth ? CONTROLLER_COUNT_BEFORE_GROWTH : controllerCount;
+            int kafkaPort = basePort + (isAdded ? 3 * id + 2 * earlierControllerCount : id);
             int portStride = isAdded ? 1 : initialCount;
             nodes.add(new NodeSpec(
                     id,
@@ -139,7 +209,8 @@ public record ClusterSpec(
         }
         for (int index = 0; index < controllerCount; index++) {
             int id = FIRST_CONTROLLER_ID + index;
-            int peerPort = basePort + 3 * initialCount + 2 * index;
+            boolean isAdded = brokerCountAtGrowth > 0 && index >= CONTROLLER_COUNT_BEFORE_GROWTH;
+            int peerPort = basePort + 3 * (isAdded ? brokerCountAtGrowth : initialCount) + 2 * index;
             nodes.add(new NodeSpec(id, NodeRole.CONTROLLER, findOverrides(id).host(), null, peerPort, peerPort + 1));
         }
         return nodes;
@@ -147,6 +218,12 @@ public record ClusterSpec(
 
     public List<NodeSpec> listNodes(NodeRole role) {
         return listNodes().stream().filter(node -> node.role() == role).toList();
+    }
+
+    public List<NodeSpec> listAddedControllers() {
+        return brokerCountAtGrowth == 0
+                ? List.of()
+                : listNodes(NodeRole.CONTROLLER).subList(CONTROLLER_COUNT_BEFORE_GROWTH, controllerCount);
     }
 
     public String formatBootstrapServers() {
@@ -165,9 +242,9 @@ public record ClusterSpec(
             throw new LauncherException("brokers=%d is outside %d..%d; every partition has at least three replicas"
                     .formatted(brokerCount, MIN_BROKER_COUNT, FIRST_CONTROLLER_ID));
         }
-        if (controllerCount != 1 && controllerCount != 3) {
+        if (controllerCount != 1 && controllerCount != 3 && controllerCount != MAX_CONTROLLER_COUNT) {
             throw new LauncherException(
-                    "controllers=%d is not supported; use 3, or 1 for development".formatted(controllerCount));
+                    "controllers=%d is not supported; use 3 or 5, or 1 for development".formatted(controllerCount));
         }
         if (basePort < 1 || basePort > MAX_PORT - countPorts() + 1) {
             throw new LauncherException("base-port=%d is outside 1..%d; the cluster uses %d consecutive ports"

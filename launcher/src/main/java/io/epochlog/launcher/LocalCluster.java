@@ -201,6 +201,31 @@ public final class LocalCluster {
         return node;
     }
 
+    /**
+     * Extends the layout to five controllers, unless that was done before, and returns once the added two listen.
+     * They join the quorum when the active controller is asked to add them.
+     */
+    public void addControllers() {
+        List<NodeSpec> addedNodes = manifestFile.runLocked(() -> {
+            Manifest manifest = manifestFile.readManifest();
+            ClusterSpec spec = manifest.spec().withAddedControllers();
+            spec.validateLayout();
+            List<NodeSpec> nodes = spec.listAddedControllers();
+            Path certificateFile =
+                    getSecurity().getNodeCertificateFile(nodes.getLast().id());
+            if (ClusterSecurity.isSecure(spec) && !Files.exists(certificateFile)) {
+                throw new LauncherException(certificateFile
+                        + " does not exist, and the key of the cluster's certificate authority is not stored");
+            }
+            for (NodeSpec node : spec.listNodes()) {
+                NodeConfigFile.writeConfig(directory, spec, node);
+            }
+            manifestFile.writeManifest(new Manifest(spec, manifest.processes()));
+            return nodes;
+        });
+        waitForNodes(spawnStoppedNodes(addedNodes), "listening", StartingNode::isListening);
+    }
+
     /** Sends SIGTERM, and SIGKILL if the node has not exited after 30 s. */
     public void stopNode(int nodeId) {
         stopProcesses(findProcess(nodeId).stream().toList());

@@ -20,7 +20,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** Starts {@code spec} in a new child of {@code parentDirectory}. The base port of {@code spec} is ignored.
-     * Ports are also reserved for one added broker.
+     * Ports are also reserved for one added broker and two added controllers.
      */
     public static TemporaryCluster start(Path parentDirectory, ClusterSpec spec) {
         return start(parentDirectory, spec, new EpochlogProgram());
@@ -36,7 +36,10 @@ public final class TemporaryCluster implements AutoCloseable {
             throw new LauncherException("cannot create a directory in " + parentDirectory, e);
         }
         TemporaryCluster temporary = new TemporaryCluster(
-                directory, PortRange.reservePorts(spec.withAddedBroker().countPorts()), program);
+                directory,
+                PortRange.reservePorts(
+                        spec.withAddedBroker().withControllerCount(5).countPorts()),
+                program);
         Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
         try {
             temporary.cluster.startCluster(spec.withBasePort(temporary.ports.getBasePort()));

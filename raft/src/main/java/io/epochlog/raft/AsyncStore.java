@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -36,6 +35,9 @@ final class AsyncStore implements RaftStore {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private List<DiskAction> nextBatch = new ArrayList<>();
     private LongConsumer compactionListener = _ -> {};
+    private Consumer<FileRecord.Entry> entryListener = _ -> {};
+    private int term;
+    private int durableTerm;
     private long queuedWriteCount;
     private long durableWriteCount;
     private int pendingInstallCount;
@@ -53,7 +55,11 @@ final class AsyncStore implements RaftStore {
     void recoverState(Consumer<RecoveredState> callback) {
         runOnDiskThread(logLoop, () -> {
             RecoveredState state = logFile.recoverState();
-            loop.execute(() -> callback.accept(state));
+            loop.execute(() -> {
+                term = state.term();
+                durableTerm = term;
+                callback.accept(state);
+            });
         });
     }
 
@@ -75,12 +81,28 @@ final class AsyncStore implements RaftStore {
         return durableWriteCount < queuedWriteCount;
     }
 
-    void persistTerm(int term) {
-        queueWrite(() -> logFile.appendRecord(new FileRecord.Term(term)));
+    /** {@code listener} receives each entry after its write is queued. */
+    void setEntryListener(Consumer<FileRecord.Entry> listener) {
+        entryListener = listener;
     }
 
-    void persistClusterId(UUID clusterId) {
-        queueWrite(() -> logFile.appendRecord(new FileRecord.ClusterId(clusterId)));
+    /** Returns the current term, whose write may be pending. */
+    int getTerm() {
+        return term;
+    }
+
+    int getDurableTerm() {
+        return durableTerm;
+    }
+
+    void persistTerm(int newTerm) {
+        term = newTerm;
+        persistRecord(new FileRecord.Term(newTerm));
+        runWhenDurable(() -> durableTerm = newTerm);
+    }
+
+    void persistRecord(FileRecord record) {
+        queueWrite(() -> logFile.appendRecord(record));
     }
 
     /** Serializes and writes a snapshot of the local log. Later writes do not wait for it. */
@@ -114,12 +136,13 @@ final class AsyncStore implements RaftStore {
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
         for (LogEntry entry : entries) {
-            FileRecord record = RaftModels.toRecord(entry);
-            queueWrite(() -> logFile.appendRecord(record));
+            FileRecord.Entry record = RaftModels.toRecord(entry);
+            persistRecord(record);
+            entryListener.accept(record);
         }
     }
 
-    // The log file's first record holds the membership, which never changes.
+    // The membership is stored with the entries and the snapshot.
     @Override
     public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
 

@@ -1,60 +1,183 @@
 package io.epochlog.raft;
 
-import java.util.Comparator;
+import io.epochlog.raft.PeerMessage.CatchUpState;
+import io.epochlog.raft.PeerMessage.Status;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * R13: keeps a voter whose disk may be empty, old or damaged from contradicting what it did before its start. Confined
- * to the state thread.
+ * R13: keeps a controller whose disk may be empty, old or damaged from contradicting what it did before its start.
+ * Confined to the state thread.
  *
- * <p>Every vote and acknowledgement of an earlier process answered a peer's request, so some peer's term and log are at
- * least as high as anything that this voter has forgotten.
+ * <p>Every vote or acknowledgement that mattered was part of a majority. A <em>sufficient</em> set of reports includes
+ * another member of each such majority that still has its disk. The first sufficient set gives the terms, from which the
+ * fence term follows. The second gives the log positions, from peers that have persisted the fence term: they complete no
+ * majority of an earlier term afterwards.
  */
 final class CatchUpGuard {
+    /** Of the four peers, three include one of any two others. */
+    private static final int MIN_CREDIBLE_REPORT_COUNT = 3;
+
+    private static final int NO_FENCE = 0;
+
     private final QuorumConfig config;
-    private final Map<Integer, LogPosition> lowestReportedPositions = new TreeMap<>();
-    private int highestReportedTerm;
+    private final Supplier<Status> localStatusSource;
+    /** The latest report of each peer in the current round. */
+    private final Map<Integer, Report> reports = new TreeMap<>();
 
-    CatchUpGuard(QuorumConfig config) {
+    private int fenceTerm = NO_FENCE;
+
+    CatchUpGuard(QuorumConfig config, Supplier<Status> localStatusSource) {
         this.config = config;
+        this.localStatusSource = localStatusSource;
+    }
+
+    void recordReport(int peerId, Status status) {
+        if (isFenced(status)) {
+            reports.put(peerId, createReport(peerId, status));
+        }
+    }
+
+    void restartRounds() {
+        fenceTerm = NO_FENCE;
+        reports.clear();
+    }
+
+    boolean hasFenceTerm() {
+        return fenceTerm != NO_FENCE;
+    }
+
+    /** Returns 0 during the first round. */
+    int getFenceTerm() {
+        return fenceTerm;
+    }
+
+    boolean isRoundComplete() {
+        return hasSufficientReports(_ -> true);
     }
 
     /**
-     * Records a peer's report. Its first report bounds what this voter can have acknowledged. A lower one later shows
-     * that the difference was never committed, and that waiting for it could last forever.
+     * Ends the first round. Every candidacy follows a pre-vote, for which a majority persisted the term before it, so the
+     * result is at least every term in which this controller can have voted.
      */
-    void recordReport(int peerId, PeerMessage.Status status) {
-        highestReportedTerm = Math.max(highestReportedTerm, status.term());
-        lowestReportedPositions.merge(
-                peerId, status.lastPosition(), (previous, current) -> current.isBehind(previous) ? current : previous);
+    int selectFenceTerm(int localTerm) {
+        fenceTerm = 1 + reports.values().stream().mapToInt(Report::term).reduce(localTerm, Math::max);
+        reports.clear();
+        return fenceTerm;
     }
 
-    /** R13, step 1: returns the peers whose reports are needed before this voter joins. */
-    List<Integer> getAwaitedPeerIds() {
-        return config.getPeerIds().stream()
-                .filter(id -> !lowestReportedPositions.containsKey(id))
-                .filter(id -> !config.settings().lostVoterIds().contains(id))
-                .toList();
+    /** Returns whether this controller may support a candidate for {@code term}, itself included. */
+    boolean isCandidateEligible(int term, LogPosition lastPosition) {
+        Predicate<Report> isCovered = report -> !lastPosition.isBehind(report.position());
+        if (OfflineLog.isOfLaterGeneration(term, lastPosition.term())) {
+            // R16: a recovered log is on one disk only, so a majority of the other logs could replace it.
+            Set<Integer> controllerIds = listNamedVoterIds(createLocalReport());
+            controllerIds.addAll(config.getVoterIds());
+            if (!hasReportsOfAll(controllerIds, isCovered)) {
+                return false;
+            }
+        }
+        return localStatusSource.get().isCaughtUp() || hasSufficientReports(isCovered);
+    }
+
+    /** Returns the other voters that the local log or a report names. Without any, they are the configured ones. */
+    List<Integer> listVotingPeerIds() {
+        Set<Integer> voterIds = listNamedVoterIds(createLocalReport());
+        return voterIds.isEmpty()
+                ? config.getPeerIds()
+                : voterIds.stream().filter(id -> id != config.localId()).toList();
+    }
+
+    private boolean hasSufficientReports(Predicate<Report> isCounted) {
+        Report localReport = createLocalReport();
+        Set<Integer> voterIds = listNamedVoterIds(localReport);
+        if (voterIds.isEmpty()) {
+            // A new cluster. Different configurations could form two disjoint majorities.
+            return hasReportsOfAll(
+                    config.getVoterIds(),
+                    isCounted.and(report -> report.voterIds().equals(config.getVoterIds())));
+        }
+        return hasReportsOfAll(voterIds, isCounted)
+                || countCredibleReports(isCounted, localReport.diskFlagged()) >= MIN_CREDIBLE_REPORT_COUNT;
+    }
+
+    private boolean hasReportsOfAll(Collection<Integer> voterIds, Predicate<Report> isCounted) {
+        return voterIds.stream().filter(id -> id != config.localId()).allMatch(id -> {
+            Report report = reports.get(id);
+            return report == null ? config.settings().lostVoterIds().contains(id) : isCounted.test(report);
+        });
     }
 
     /**
-     * R13, step 2: returns the term in which this voter joins without a vote. It is above every term in which the voter
-     * can have voted, and it deposes a leader that remembers the voter's earlier acknowledgements.
+     * A peer that has not caught up may have an undetectably old disk. It counts only if the local disk is not lost too,
+     * because those two and the absent controller can have been a majority.
      */
-    int computeFenceTerm(int storedTerm) {
-        return Math.max(storedTerm, highestReportedTerm) + 1;
+    private int countCredibleReports(Predicate<Report> isCounted, boolean localDiskFlagged) {
+        int credibleCount = 0;
+        for (Report report : reports.values()) {
+            if (isCounted.test(report)
+                    && report.holdsFiveVoters()
+                    && (report.caughtUp() || (!localDiskFlagged && !report.diskFlagged()))) {
+                credibleCount++;
+            }
+        }
+        return credibleCount;
     }
 
-    /** R13, step 3: returns whether this voter may support a candidate, itself included, whose log ends there. */
-    boolean isCandidateEligible(LogPosition lastPosition) {
-        return !lastPosition.isBehind(getRequiredPosition());
+    /** The local log alone may predate a growth of the quorum. */
+    private Set<Integer> listNamedVoterIds(Report localReport) {
+        return Stream.concat(Stream.of(localReport), reports.values().stream())
+                .filter(report -> !report.logEmpty())
+                .flatMap(report -> report.voterIds().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    LogPosition getRequiredPosition() {
-        return lowestReportedPositions.values().stream()
-                .max(Comparator.naturalOrder())
-                .orElse(LogPosition.EMPTY);
+    /**
+     * A peer of protocol version 1 persists no fence term. It occurs only among three voters, which all report, and after
+     * its report it accepts no message from an earlier local process.
+     */
+    private boolean isFenced(Status status) {
+        return status.catchUpState() == null || status.catchUpState().durableTerm() >= fenceTerm;
     }
+
+    private Report createLocalReport() {
+        return createReport(config.localId(), localStatusSource.get());
+    }
+
+    private Report createReport(int nodeId, Status status) {
+        CatchUpState state = status.catchUpState();
+        // PeerLink admits a peer of protocol version 1 only if its voters are the local ones.
+        List<Integer> voterIds = Objects.requireNonNull(
+                        state != null ? state : localStatusSource.get().catchUpState())
+                .membership()
+                .voterIds();
+        boolean logEmpty = voterIds.contains(nodeId) && status.lastPosition().equals(LogPosition.EMPTY);
+        return new Report(
+                status.term(),
+                status.lastPosition(),
+                voterIds,
+                logEmpty,
+                !logEmpty && state != null && state.membershipDurable() && voterIds.size() == Membership.LARGE_SIZE,
+                status.isCaughtUp(),
+                state == null || state.diskFlagged());
+    }
+
+    /** If {@code logEmpty}, then {@code voterIds} come from the sender's configuration. */
+    record Report(
+            int term,
+            LogPosition position,
+            List<Integer> voterIds,
+            boolean logEmpty,
+            boolean holdsFiveVoters,
+            boolean caughtUp,
+            boolean diskFlagged) {}
 }

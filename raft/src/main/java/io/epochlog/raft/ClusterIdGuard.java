@@ -1,6 +1,7 @@
 package io.epochlog.raft;
 
 import io.epochlog.runtime.OperatorException;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -32,7 +33,7 @@ final class ClusterIdGuard {
         clusterId = committedId;
     }
 
-    /** Throws {@link OperatorException} once all peers agree on an ID that is not this voter's. */
+    /** Throws {@link OperatorException} once a majority of the configured controllers agrees on an ID that is not this voter's. */
     void recordReport(int peerId, @Nullable UUID reportedId) {
         if (reportedId == null) {
             peerClusterIds.remove(peerId);
@@ -40,7 +41,8 @@ final class ClusterIdGuard {
         }
         peerClusterIds.put(peerId, reportedId);
         if (isForeignPeer(peerId)
-                && config.getPeerIds().stream().allMatch(id -> reportedId.equals(peerClusterIds.get(id)))) {
+                && Collections.frequency(peerClusterIds.values(), reportedId)
+                        > config.endpoints().size() / 2) {
             throw new OperatorException("the data directory of nodeId=" + config.localId() + " belongs to clusterId="
                     + clusterId + ", but the other controllers serve clusterId=" + reportedId);
         }

@@ -4,6 +4,7 @@ import io.epochlog.raft.PeerMessage.Ballot;
 import io.epochlog.raft.PeerMessage.BallotResult;
 import io.epochlog.raft.PeerMessage.Status;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
@@ -13,10 +14,11 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
 /**
- * Decides when elections start, on the state thread. It affects only liveness: heartbeats do not wait for the disk,
+ * Decides when elections start, on the state thread. Heartbeats do not wait for the disk,
  * a leader known to be gone is replaced at once, and two voters rarely become candidates together.
  */
 final class ElectionPolicy {
+    private static final int HANDOVER_INTERVALS = 3;
     private static final int MAX_BACKOFF_EXPONENT = 2;
     private static final int MAX_TIMEOUT_EXTENSIONS = 16;
 
@@ -52,8 +54,8 @@ final class ElectionPolicy {
         } else {
             syncingPeerIds.remove(peerId);
         }
-        if (status.joined() && status.term() > state.term()) {
-            adoptTerm(status.term());
+        if (status.joined()) {
+            raiseTerm(status.term());
         }
         boolean sameTerm = status.joined() && status.term() == state.term();
         if (state.role() == RaftRole.LEADER) {
@@ -75,10 +77,33 @@ final class ElectionPolicy {
         node.leader(null);
         clock.skipLeaderTimeout();
         // Both followers notice at the same time. The delay lets each hear of the loss before the other's request.
-        int rank = (int) context.config().getPeerIds().stream()
+        int rank = (int) context.memberships().getLatest().voterIds().stream()
                 .filter(id -> id != peerId && id < context.config().localId())
                 .count();
         loop.scheduleMs((1L + 4L * rank) * intervalMs / 20, () -> executor.execute(this::requestPreVotes));
+    }
+
+    void transferLeadership(int successorId) {
+        if (state.role() != RaftRole.LEADER
+                || !state.isVotingMember(new VoterId(successorId))
+                || !context.links().hasStatus(successorId, Status::isCaughtUp)) {
+            return;
+        }
+        for (int peerId : context.links().getPeerIds()) {
+            if (context.getLink(peerId).getProtocolVersion() >= FeatureVersion.V2) {
+                context.getLink(peerId).sendMessage(new PeerMessage.Handover(successorId));
+            }
+        }
+        handleHandover(successorId);
+        node.toFollower(state.term());
+        clock.skipLeaderTimeout();
+        context.links().broadcastStatus();
+    }
+
+    void handleHandover(int successorId) {
+        yieldDeadlineMs = successorId == context.config().localId()
+                ? 0
+                : loop.getMonotonicMs() + (long) HANDOVER_INTERVALS * intervalMs;
     }
 
     /** Replaces MicroRaft's election timeout, which includes the time to sync and skips the pre-vote on a retry. */
@@ -103,10 +128,13 @@ final class ElectionPolicy {
                     || order > 0
                     || peerId < context.config().localId();
         }
-        return !(message instanceof BallotResult result && result.preVote() && isYielding());
+        // MicroRaft would count a pre-vote for the previous term, whose sender has not persisted the current one (R13).
+        return !(message instanceof BallotResult result
+                && result.preVote()
+                && (isYielding() || result.term() != state.term() + 1));
     }
 
-    /** Returns whether {@code message} may be sent. After supporting a candidate, a voter does not compete with it. */
+    /** Returns whether {@code message} may be sent. After supporting a candidate, a voter does not compete with it. A learner never competes. */
     boolean admitOutbound(int peerId, PeerMessage message) {
         if (message instanceof BallotResult result
                 && result.granted()
@@ -115,14 +143,19 @@ final class ElectionPolicy {
             yieldToCandidate();
             context.store().runWhenDurable(this::yieldToCandidate);
         }
-        return !(message instanceof Ballot ballot && ballot.preVote() && isYielding());
+        return !(message instanceof Ballot ballot
+                && ballot.preVote()
+                && (isYielding() || !state.isVotingMember(state.localEndpoint())));
     }
 
     /**
      * Pre-vote rejections in MicroRaft do not propagate their term, which can prevent elections forever; statuses do.
      * A leader that a restarted voter deposes this way (R13) asks for a new term at once.
      */
-    private void adoptTerm(int term) {
+    void raiseTerm(int term) {
+        if (term <= state.term()) {
+            return;
+        }
         boolean wasLeader = state.role() == RaftRole.LEADER;
         node.toFollower(term);
         clock.skipLeaderTimeout();

@@ -1,6 +1,7 @@
 package io.epochlog.raft;
 
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface FileRecord {
     Codec<FileRecord> CODEC = Codec.deriveFrom(FileRecord.class);
 
-    /** First record of the log file. The entries follow {@code base}. */
+    /** First record of the log file. The entries follow {@code base}. {@code voterIds} apply until a membership replaces them. */
     @WireTag(1)
     record LogStart(int nodeId, List<Integer> voterIds, LogPosition base) implements FileRecord {}
 
@@ -21,7 +22,10 @@ sealed interface FileRecord {
 
     /** Replaces the entries from its index on. An entry that opens a term or pads the log has no payload. */
     @WireTag(3)
-    record Entry(LogPosition position, @Nullable ByteBuffer payload) implements FileRecord {}
+    record Entry(
+            LogPosition position,
+            @Nullable ByteBuffer payload,
+            @Since(2) @Nullable Membership membership) implements FileRecord {}
 
     /** First record of the snapshot file. */
     @WireTag(4)
@@ -33,4 +37,15 @@ sealed interface FileRecord {
     /** The committed cluster ID, in the log file. */
     @WireTag(6)
     record ClusterId(UUID clusterId) implements FileRecord {}
+
+    /**
+     * Files are encoded in the first version, which omits {@link Entry#membership}, so this record stands for such an
+     * entry. In the snapshot file it holds the membership at the snapshot.
+     */
+    @WireTag(160)
+    record MembershipEntry(LogPosition position, Membership membership) implements FileRecord {}
+
+    /** R13: the controller has caught up on this log file. An empty disk is flagged by the absence of this record. */
+    @WireTag(161)
+    record CaughtUp() implements FileRecord {}
 }

@@ -3,6 +3,7 @@ package io.epochlog.raft;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.PacedTask;
+import io.epochlog.runtime.network.Endpoint;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -19,6 +20,7 @@ import io.microraft.transport.Transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,8 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     private final VoterContext context;
     private final EventLoop loop;
     private final ScaledClock clock;
+    private final MemberView members;
+    private final QuorumGrowth growth;
     private final MessageConverter converter;
     private final StateMachineAdapter stateMachine;
     private final RaftNodeImpl node;
@@ -48,13 +52,16 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     private final PacedTask proposalTask;
     private final Metrics.Counter ineligibleCounter;
     private boolean draining;
+    private boolean suspended;
 
-    JoinedVoter(VoterContext context, RecoveredState recovered, int fenceTerm) {
+    JoinedVoter(VoterContext context, RecoveredState recovered) {
         this.context = context;
         loop = context.runtime().loop();
         clock = new ScaledClock(loop, context.config().settings());
-        converter = new MessageConverter(context.config());
-        proposals = new ProposalQueue(context.config().settings());
+        members = new MemberView(context);
+        converter = new MessageConverter(context.config().settings(), members, recovered.initialMembership());
+        growth = new QuorumGrowth(context);
+        proposals = new ProposalQueue(context.config().settings(), growth);
         proposalTask = new PacedTask(loop, 0, () -> runTask(() -> {}));
         ineligibleCounter = context.runtime()
                 .metrics()
@@ -62,13 +69,14 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
                         "raft_ineligible_ballots_total",
                         "Vote requests dropped because the candidate may lack committed entries");
         stateMachine = new StateMachineAdapter(
-                context,
-                this::getState,
-                fenceTerm,
-                recovered.snapshot().position().index());
+                context, this::getState, recovered.snapshot().position().index());
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP_ID)
-                .setRestoredState(RaftModels.createRestoredState(context.config(), recovered, fenceTerm))
+                .setRestoredState(RaftModels.createRestoredState(
+                        new VoterId(context.config().localId()),
+                        members,
+                        recovered,
+                        context.store().getTerm()))
                 .setConfig(createRaftConfig(
                         context.config().settings(), recovered.entries().size()))
                 .setExecutor(this)
@@ -111,6 +119,10 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
         return RaftModels.getPosition(getState().log().lastLogOrSnapshotEntry());
     }
 
+    int getLeaderId() {
+        return VoterId.toNodeId(getState().leader());
+    }
+
     boolean isCaughtUp() {
         return stateMachine.isCaughtUp();
     }
@@ -123,6 +135,40 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     void confirmLeadership(Runnable callback) {
         proposals.addConfirmation(stateMachine.getActiveTerm(), callback);
         proposalTask.requestRun();
+    }
+
+    void addVoters(Map<Integer, Endpoint> addedVoters) {
+        growth.requestGrowth(stateMachine.getActiveTerm(), addedVoters);
+        proposalTask.requestRun();
+    }
+
+    /** Runs later, because no callback of the listener may run inside its call. */
+    void transferLeadership(int successorId) {
+        loop.execute(() -> runTask(() -> elections.transferLeadership(successorId)));
+    }
+
+    /** Leaves the quorum as a restart would, but keeps the applied state, which is committed. */
+    void suspendVoting() {
+        suspended = true;
+        stateMachine.resetCatchUp(Integer.MAX_VALUE);
+        runTask(() -> node.toFollower(getState().term()));
+    }
+
+    /** Joins again after R13's two rounds, without a vote in the current term. */
+    void resumeVoting() {
+        suspended = false;
+        stateMachine.resetCatchUp(context.guard().getFenceTerm());
+        if (getState().votedEndpoint() == null) {
+            getState().grantVote(getState().term(), node.getLocalEndpoint());
+        }
+    }
+
+    boolean isSuspended() {
+        return suspended;
+    }
+
+    void raiseTerm(int term) {
+        runTask(() -> elections.raiseTerm(term));
     }
 
     void handleTick() {
@@ -154,12 +200,23 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     }
 
     void handleMessage(int peerId, PeerMessage message) {
-        if (isStaleChunkRequest(message) || !isEligible(message) || !elections.admitInbound(peerId, message)) {
+        if (message instanceof PeerMessage.Handover handover) {
+            elections.handleHandover(handover.successorId());
+            return;
+        }
+        if (suspended
+                || isStaleChunkRequest(message)
+                || !isEligible(message)
+                || !elections.admitInbound(peerId, message)) {
             return;
         }
         PeerMessage adjusted =
                 message instanceof PeerMessage.AppendRejected rejected ? skipMissingEntries(peerId, rejected) : message;
         RaftMessage raftMessage = converter.toRaftMessage(new VoterId(peerId), adjusted);
+        if (message instanceof PeerMessage.Ballot ballot && ballot.preVote()) {
+            // R13: a majority persists the candidate's current term, so that a starting voter learns of it.
+            raiseTerm(ballot.term() - 1);
+        }
         runTask(() -> node.handle(raftMessage));
         // After a response that acknowledges nothing new, MicroRaft would hold new entries until its next heartbeat.
         FollowerState follower = findFollower(peerId);
@@ -178,7 +235,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
                 converter.toPeerMessage(raftMessage, getState().log().lastLogOrSnapshotIndex());
         if (message instanceof PeerMessage.Append || message instanceof PeerMessage.SnapshotOffer) {
             link.sendMessage(message);
-        } else if (message != null && isEligible(message) && elections.admitOutbound(peerId, message)) {
+        } else if (message != null && !suspended && isEligible(message) && elections.admitOutbound(peerId, message)) {
             context.store().runWhenDurable(() -> link.sendMessage(message));
         }
     }
@@ -218,9 +275,11 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
             return;
         }
         draining = true;
+        members.updateNode(node);
         do {
             while (!tasks.isEmpty()) {
                 tasks.remove().run();
+                members.updateNode(node);
             }
             stateMachine.deliverEvents();
             proposals
@@ -265,7 +324,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
 
     private boolean isEligible(PeerMessage message) {
         if (message instanceof PeerMessage.Ballot ballot
-                && !context.guard().isCandidateEligible(ballot.lastPosition())) {
+                && !context.guard().isCandidateEligible(ballot.term(), ballot.lastPosition())) {
             ineligibleCounter.increment();
             return false;
         }

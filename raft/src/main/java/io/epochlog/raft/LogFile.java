@@ -6,11 +6,14 @@ import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.MediaErrors;
 import io.epochlog.runtime.disk.RecordFile;
+import io.epochlog.runtime.network.Endpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,12 +35,15 @@ final class LogFile {
     private final List<FileRecord.Entry> entries = new ArrayList<>();
     private LogPosition base = LogPosition.EMPTY;
     private int term;
+    private List<Integer> initialVoterIds;
+    private boolean flagged = true;
     private @Nullable UUID clusterId;
     private @Nullable RecordFile<FileRecord> file;
 
     LogFile(Disk disk, QuorumConfig config) {
         this.disk = disk;
         this.config = config;
+        initialVoterIds = config.getVoterIds();
     }
 
     /**
@@ -52,22 +58,35 @@ final class LogFile {
         boolean logIntact = logExists
                 ? RecordFile.readRecords(disk, PATH, FileRecord.CODEC, this::applyRecord)
                 : !disk.exists(SnapshotFile.PATH);
-        Optional<Snapshot> storedSnapshot = SnapshotFile.readSnapshot(disk);
+        Optional<Snapshot> storedSnapshot = SnapshotFile.readSnapshot(disk).filter(this::hasKnownMembership);
         Snapshot snapshot = storedSnapshot.orElse(Snapshot.EMPTY);
         boolean damaged =
                 !logIntact || storedSnapshot.isEmpty() || snapshot.position().index() < base.index();
         if (damaged) {
             preserveDamagedFiles(storedSnapshot.isEmpty());
+            flagged = true;
         }
         moveBase(snapshot.position());
         term = Math.max(term, snapshot.position().term());
+        if (base.index() == 0 && entries.isEmpty()) {
+            initialVoterIds = config.getVoterIds();
+        }
         rewriteFile();
-        return new RecoveredState(term, snapshot, List.copyOf(entries), damaged, clusterId);
+        Map<Integer, Endpoint> initialVoters = new TreeMap<>(config.endpoints());
+        initialVoters.keySet().retainAll(initialVoterIds);
+        return new RecoveredState(
+                term,
+                snapshot,
+                List.copyOf(entries),
+                damaged,
+                flagged,
+                Membership.createWithoutLearners(initialVoters),
+                clusterId);
     }
 
     void appendRecord(FileRecord record) throws IOException {
         applyRecord(record);
-        Objects.requireNonNull(file).appendRecord(record);
+        Objects.requireNonNull(file).appendRecord(toStoredForm(record));
     }
 
     /** Removes entries. Deletion evidence: the durable snapshot at {@code snapshotPosition} covers or contradicts them. */
@@ -82,14 +101,35 @@ final class LogFile {
         Objects.requireNonNull(file).sync();
     }
 
+    /** Without the log that named its three voters, a configuration of five does not tell which ones they were. */
+    private boolean hasKnownMembership(Snapshot snapshot) {
+        return snapshot.position().index() == 0
+                || snapshot.membership() != null
+                || initialVoterIds.size() <= Membership.SMALL_SIZE;
+    }
+
+    /** A leader sends the membership with the first entry. Omitting a redundant one keeps the format of feature version 1. */
+    private FileRecord toStoredForm(FileRecord record) {
+        return record instanceof FileRecord.Entry entry
+                        && entry.membership() != null
+                        && (entry.position().index() > 1
+                                || !entry.membership().voterIds().equals(initialVoterIds))
+                ? new FileRecord.MembershipEntry(entry.position(), entry.membership())
+                : record;
+    }
+
     private void applyRecord(FileRecord record) {
         switch (record) {
             case FileRecord.LogStart start -> {
                 checkIdentity(start);
                 base = start.base();
+                initialVoterIds = start.voterIds();
             }
             case FileRecord.ClusterId cluster -> clusterId = cluster.clusterId();
             case FileRecord.Term current -> term = current.term();
+            case FileRecord.CaughtUp _ -> flagged = false;
+            case FileRecord.MembershipEntry entry ->
+                applyRecord(new FileRecord.Entry(entry.position(), null, entry.membership()));
             case FileRecord.Entry entry -> {
                 long keptCount = entry.position().index() - base.index() - 1;
                 Invariants.checkState(
@@ -107,7 +147,10 @@ final class LogFile {
     }
 
     private void checkIdentity(FileRecord.LogStart start) {
-        if (start.nodeId() != config.localId() || !start.voterIds().equals(config.getVoterIds())) {
+        boolean configurationMatches = start.voterIds().size() == Membership.SMALL_SIZE
+                ? config.getVoterIds().containsAll(start.voterIds())
+                : config.getVoterIds().equals(start.voterIds());
+        if (start.nodeId() != config.localId() || !configurationMatches) {
             throw new OperatorException("the data directory belongs to nodeId=" + start.nodeId() + " with voterIds="
                     + start.voterIds() + ", but the configuration has nodeId=" + config.localId() + " with voterIds="
                     + config.getVoterIds());
@@ -132,12 +175,15 @@ final class LogFile {
             file.close();
         }
         List<FileRecord> records = new ArrayList<>();
-        records.add(new FileRecord.LogStart(config.localId(), config.getVoterIds(), base));
+        records.add(new FileRecord.LogStart(config.localId(), initialVoterIds, base));
+        if (!flagged) {
+            records.add(new FileRecord.CaughtUp());
+        }
         if (clusterId != null) {
             records.add(new FileRecord.ClusterId(clusterId));
         }
         records.add(new FileRecord.Term(term));
-        records.addAll(entries);
+        entries.forEach(entry -> records.add(toStoredForm(entry)));
         file = RecordFile.replaceFile(disk, PATH, FileRecord.CODEC, records);
     }
 

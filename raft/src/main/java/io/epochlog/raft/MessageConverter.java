@@ -34,10 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class MessageConverter {
     private final RaftGroupMembersView members;
     private final int maxBatchBytes;
+    private final Membership initialMembership;
 
-    MessageConverter(QuorumConfig config) {
-        members = RaftModels.createMembersView(config);
-        maxBatchBytes = config.settings().maxBatchBytes();
+    MessageConverter(RaftSettings settings, RaftGroupMembersView members, Membership initialMembership) {
+        this.members = members;
+        this.initialMembership = initialMembership;
+        maxBatchBytes = settings.maxBatchBytes();
     }
 
     /** Returns null for a snapshot chunk that is not yet serialized. The leader offers the snapshot again later. */
@@ -135,7 +137,12 @@ final class MessageConverter {
             if (batchBytes > maxBatchBytes && !entries.isEmpty()) {
                 break;
             }
-            entries.add(RaftModels.toRecord(entry));
+            FileRecord.Entry record = RaftModels.toRecord(entry);
+            // A follower with an empty log cannot tell from its configuration with which voters the cluster began.
+            entries.add(
+                    entry.getIndex() == 1 && record.membership() == null
+                            ? new FileRecord.Entry(record.position(), null, initialMembership)
+                            : record);
         }
         return new Append(
                 request.getTerm(),
@@ -147,7 +154,8 @@ final class MessageConverter {
 
     private static @Nullable SnapshotOffer toSnapshotOffer(InstallSnapshotRequest request) {
         SnapshotChunk chunk = request.getSnapshotChunk();
-        ByteBuffer bytes = chunk == null ? null : ((SnapshotSlice) chunk.getOperation()).getBytes();
+        SnapshotSlice slice = chunk == null ? null : (SnapshotSlice) chunk.getOperation();
+        ByteBuffer bytes = slice == null ? null : slice.getBytes();
         if (chunk != null && bytes == null) {
             return null;
         }
@@ -156,7 +164,8 @@ final class MessageConverter {
                 new LogPosition(request.getSnapshotTerm(), request.getSnapshotIndex()),
                 chunk == null ? 0 : chunk.getSnapshotChunkIndex(),
                 bytes,
-                new Sequences(request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber()));
+                new Sequences(request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber()),
+                slice == null ? null : slice.getMembership());
     }
 
     private static RaftMessage toVoteRequest(VoterId sender, Ballot ballot) {
@@ -200,7 +209,10 @@ final class MessageConverter {
         SnapshotChunk chunk = offer.chunk() == null
                 ? null
                 : RaftModels.createChunk(
-                        offer.position(), offer.chunkIndex(), new SnapshotSlice(offer.chunk()), members);
+                        offer.position(),
+                        offer.chunkIndex(),
+                        new SnapshotSlice(offer.chunk(), offer.membership()),
+                        members);
         return FACTORY.createInstallSnapshotRequestBuilder()
                 .setGroupId(GROUP_ID)
                 .setSender(sender)

@@ -1,13 +1,15 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.network.Endpoint;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log that the three controllers replicate. Entries are opaque bytes. All calls and callbacks happen on the state
+ * The log that the controllers replicate. Entries are opaque bytes. All calls and callbacks happen on the state
  * thread, and no callback runs inside a call.
  */
 public interface MetadataLog {
@@ -23,6 +25,27 @@ public interface MetadataLog {
      * before this call is applied. The callback is dropped on deactivation.
      */
     void confirmLeadership(Runnable callback);
+
+    /**
+     * Begins to grow a quorum of three by two voters, if this node is still active. {@link #listVoterIds} shows the result.
+     * A deactivation can drop the request, and repeating it is harmless. The cluster must have feature version 2.
+     *
+     * @throws io.epochlog.runtime.OperatorException if the quorum cannot grow by {@code addedVoters}
+     */
+    void addVoters(Map<Integer, Endpoint> addedVoters);
+
+    /** Steps down, so that {@code peerId} most likely wins the next election. No-op unless this node leads and that voter has caught up. */
+    void transferLeadership(int peerId);
+
+    /** Returns the voters as of the last entry that is known to be committed. */
+    List<Integer> listVoterIds();
+
+    /** Returns the peer endpoints of the voters, and of the controllers that are being added. */
+    Map<Integer, Endpoint> getControllerEndpoints();
+
+    /** Returns the cause and the remedy if the quorum has no leader while this node waits for others (R13), or null. */
+    @Nullable
+    String findWaitReason();
 
     /** Returns the node ID of the presumed leader, or -1. */
     int getLeaderId();

@@ -10,7 +10,11 @@ import java.util.TreeMap;
 
 /** The log of a controller that is not running. Every method blocks. The caller holds the directory's lock. */
 public final class OfflineLog {
+    /** R16: the generation forms the high bits of a term. */
+    private static final int GENERATION_SHIFT = 24;
+
     private final Disk disk;
+    private final Membership configuredMembership;
     private final int snapshotInterval;
     private final LogFile logFile;
     private final RecoveredState state;
@@ -20,6 +24,11 @@ public final class OfflineLog {
         snapshotInterval = settings.snapshotIntervalEntries();
         logFile = new LogFile(disk, new QuorumConfig(nodeId, new TreeMap<>(voters), settings));
         state = logFile.recoverState();
+        configuredMembership = Membership.createWithoutLearners(voters);
+    }
+
+    static boolean isOfLaterGeneration(int term, int otherTerm) {
+        return term >> GENERATION_SHIFT > otherTerm >> GENERATION_SHIFT;
     }
 
     /** Returns an empty buffer if there is no snapshot. */
@@ -39,14 +48,16 @@ public final class OfflineLog {
     }
 
     /**
-     * Atomically replaces the log with a snapshot at a higher term and index, which the other voters then install. Deletion
+     * Atomically replaces the log with a snapshot at a higher term and index, which names the configured controllers as voters, and which they then install. Deletion
      * evidence: an operator runs the recovery, and a majority of brokers has persisted its generation, so refuses this log.
      */
-    public void installSnapshot(int term, long minIndex, ByteBuffer snapshot) throws IOException {
+    public void installSnapshot(int generation, long minIndex, ByteBuffer snapshot) throws IOException {
         // MicroRaft takes the next snapshot at a multiple of the interval, and assumes that it holds the entries before
         // it.
-        LogPosition position = new LogPosition(term, Math.ceilDiv(minIndex, snapshotInterval) * snapshotInterval);
-        SnapshotFile.writeSnapshot(disk, new Snapshot(position, snapshot));
+        LogPosition position = new LogPosition(
+                generation << GENERATION_SHIFT, Math.ceilDiv(minIndex, snapshotInterval) * snapshotInterval);
+        SnapshotFile.writeSnapshot(
+                disk, new Snapshot(position, snapshot, configuredMembership.isLarge() ? configuredMembership : null));
         logFile.compactLog(position);
     }
 }

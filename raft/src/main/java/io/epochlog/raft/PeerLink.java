@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
@@ -9,6 +10,7 @@ import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,8 @@ final class PeerLink {
     private final NodeRuntime runtime;
     private final QuorumConfig config;
     private final int peerId;
-    private final long localIncarnation;
+    private final Endpoint configuredEndpoint;
+
     private final Listener listener;
     private final Set<Long> retiredIncarnations = new HashSet<>();
     private @Nullable PeerConnection inbound;
@@ -41,6 +44,7 @@ final class PeerLink {
     private Endpoint advertisedEndpoint;
     private String inboundState = "connecting";
     private boolean established;
+    private long localIncarnation;
     private long peerIncarnation;
     private long helloIncarnation;
     private long sentBytes;
@@ -51,13 +55,20 @@ final class PeerLink {
     private int timeoutMultiplier = 1;
     private int unacknowledgedIntervalCount;
 
-    PeerLink(NodeRuntime runtime, QuorumConfig config, int peerId, long localIncarnation, Listener listener) {
+    PeerLink(
+            NodeRuntime runtime,
+            QuorumConfig config,
+            int peerId,
+            Endpoint configuredEndpoint,
+            long localIncarnation,
+            Listener listener) {
         this.runtime = runtime;
         this.config = config;
         this.peerId = peerId;
         this.localIncarnation = localIncarnation;
         this.listener = listener;
-        endpoint = config.getEndpoint(peerId);
+        this.configuredEndpoint = configuredEndpoint;
+        endpoint = configuredEndpoint;
         advertisedEndpoint = endpoint;
     }
 
@@ -72,6 +83,11 @@ final class PeerLink {
             reconnectPeer();
         }
         sendStatus();
+    }
+
+    void changeIncarnation(long incarnation) {
+        localIncarnation = incarnation;
+        reconnectPeer();
     }
 
     /** Sends {@code message}, unless the window is full. Raft retransmits what is dropped. */
@@ -100,8 +116,12 @@ final class PeerLink {
         return outbound == null ? 0 : outbound.getProtocolVersion();
     }
 
+    Endpoint getAdvertisedEndpoint() {
+        return advertisedEndpoint;
+    }
+
     String describeState() {
-        return "voterId=" + peerId + " at " + endpoint + " (" + inboundState + ")";
+        return "controller " + peerId + " at " + endpoint + " (" + inboundState + ")";
     }
 
     PeerListener acceptConnection(PeerConnection connection) {
@@ -129,11 +149,16 @@ final class PeerLink {
     }
 
     private void handleHello(PeerConnection connection, long incarnation, PeerMessage.Hello hello) {
-        checkIncarnation(incarnation);
-        if (!hello.voterIds().equals(config.getVoterIds())) {
-            throw new MalformedDataException(
-                    "voterId=" + peerId + " has voterIds=" + hello.voterIds() + ", expected " + config.getVoterIds());
+        if (retiredIncarnations.contains(incarnation)
+                && !isResponsive()
+                && connection.getProtocolVersion() >= FeatureVersion.V2) {
+            sentBytes += connection.sendMessage(
+                    Envelope.CODEC,
+                    new Envelope(localIncarnation, incarnation, sentBytes, 0, new PeerMessage.Rejoin()));
+            return;
         }
+        checkIncarnation(incarnation);
+        checkMemberIds(hello.memberIds(), connection.getProtocolVersion());
         if (outbound != null) {
             outbound.close();
         }
@@ -141,33 +166,50 @@ final class PeerLink {
         acknowledgedBytes = sentBytes;
         if (!hello.endpoint().equals(advertisedEndpoint)) {
             advertisedEndpoint = hello.endpoint();
-            LOGGER.info(
-                    "voterId={} listens at {}, configured as {}",
-                    peerId,
-                    advertisedEndpoint,
-                    config.getEndpoint(peerId));
+            LOGGER.info("voterId={} listens at {}, configured as {}", peerId, advertisedEndpoint, configuredEndpoint);
         }
         // An attempt that began while the peer's host was down may be waiting for a SYN retransmission.
         if (inbound == null || incarnation != (established ? peerIncarnation : helloIncarnation)) {
-            reconnectPeer();
+            connectToEndpoint(incarnation == helloIncarnation ? selectEndpoint() : advertisedEndpoint);
         }
         helloIncarnation = incarnation;
         sendStatus();
         listener.handleReconnect(peerId);
     }
 
+    /** A peer may be before or after a growth of the quorum, unless its release predates that. */
+    private void checkMemberIds(List<Integer> peerMemberIds, int protocolVersion) {
+        List<Integer> memberIds = listener.listMemberIds();
+        boolean compatible = protocolVersion < FeatureVersion.V2
+                ? peerMemberIds.equals(memberIds)
+                : memberIds.stream().filter(peerMemberIds::contains).count() >= Membership.SMALL_SIZE;
+        if (!compatible) {
+            throw new MalformedDataException(
+                    "voterId=" + peerId + " has controllerIds=" + peerMemberIds + ", expected " + memberIds);
+        }
+    }
+
     /** After a failed attempt, alternates between the configured endpoint and the one that the peer advertises. */
+    private Endpoint selectEndpoint() {
+        if (established) {
+            return endpoint;
+        }
+        return endpoint.equals(advertisedEndpoint) ? configuredEndpoint : advertisedEndpoint;
+    }
+
     private void reconnectPeer() {
+        connectToEndpoint(selectEndpoint());
+    }
+
+    private void connectToEndpoint(Endpoint target) {
         if (inbound != null) {
             inbound.close();
         }
-        if (!established) {
-            endpoint = endpoint.equals(advertisedEndpoint) ? config.getEndpoint(peerId) : advertisedEndpoint;
-        }
+        endpoint = target;
         established = false;
         silentIntervalCount = 0;
         inbound = runtime.network().connect(peerId, endpoint, PeerService.RAFT, new InboundListener());
-        writeMessage(inbound, new PeerMessage.Hello(config.getVoterIds(), config.getEndpoint(config.localId())));
+        writeMessage(inbound, new PeerMessage.Hello(listener.listMemberIds(), config.getEndpoint(config.localId())));
     }
 
     private void writeMessage(PeerConnection connection, PeerMessage message) {
@@ -235,6 +277,8 @@ final class PeerLink {
 
     /** The local voter. */
     interface Listener {
+        List<Integer> listMemberIds();
+
         PeerMessage.Status createStatus();
 
         /** Handles a status that the peer created after it stopped accepting messages from earlier local processes. */

@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.nio.ByteBuffer;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface PeerMessage {
     /** Opens a connection. {@code endpoint} is where the sender listens. */
     @WireTag(1)
-    record Hello(List<Integer> voterIds, Endpoint endpoint) implements PeerMessage {}
+    record Hello(List<Integer> memberIds, Endpoint endpoint) implements PeerMessage {}
 
     /** The heartbeat, and the report that a starting voter waits for. {@code leaderId} is -1 if unknown. */
     @WireTag(2)
@@ -22,7 +23,32 @@ sealed interface PeerMessage {
             LogPosition lastPosition,
             int leaderId,
             boolean syncing,
-            @Nullable UUID clusterId) implements PeerMessage {}
+            @Nullable UUID clusterId,
+            @Since(2) @Nullable CatchUpState catchUpState)
+            implements PeerMessage {
+        boolean isCaughtUp() {
+            return catchUpState != null && catchUpState.caughtUp();
+        }
+
+        int getFenceTerm() {
+            return catchUpState == null ? 0 : catchUpState.fenceTerm();
+        }
+    }
+
+    /**
+     * The part of a status that R13 needs with more than three controllers.
+     *
+     * @param fenceTerm the term that the recipient must persist before its reports count, or 0
+     * @param diskFlagged whether the sender's disk may have been empty or damaged since the sender last caught up
+     * @param membership the last one in the sender's log, or the configured one if that log is empty
+     */
+    record CatchUpState(
+            int fenceTerm,
+            int durableTerm,
+            boolean caughtUp,
+            boolean diskFlagged,
+            Membership membership,
+            boolean membershipDurable) {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}
@@ -54,14 +80,16 @@ sealed interface PeerMessage {
     @WireTag(7)
     record AppendRejected(int term, long rejectedIndex, long lastIndex, Sequences sequences) implements PeerMessage {}
 
-    /** Announces a snapshot, or carries one chunk of it. */
+    /** Announces a snapshot, or carries one chunk of it with the membership at {@code position}. */
     @WireTag(8)
     record SnapshotOffer(
             int term,
             LogPosition position,
             int chunkIndex,
             @Nullable ByteBuffer chunk,
-            Sequences sequences) implements PeerMessage {
+            Sequences sequences,
+            @Since(2) @Nullable Membership membership)
+            implements PeerMessage {
         public SnapshotOffer {
             Objects.checkIndex(chunkIndex, SnapshotSlice.SLICE_COUNT);
         }
@@ -73,6 +101,16 @@ sealed interface PeerMessage {
             Objects.checkIndex(chunkIndex, SnapshotSlice.SLICE_COUNT);
         }
     }
+
+    /** The leader steps down, and the others let {@code successorId} become a candidate first. */
+    @WireTag(160)
+    @Since(2)
+    record Handover(int successorId) implements PeerMessage {}
+
+    /** Another process has acted under the recipient's node ID and has stopped, so the recipient must repeat R13. */
+    @WireTag(161)
+    @Since(2)
+    record Rejoin() implements PeerMessage {}
 
     record Sequences(long query, long flowControl) {}
 }

@@ -21,10 +21,12 @@ final class ProposalQueue {
     private final ArrayDeque<ByteBuffer> entries = new ArrayDeque<>();
     private final List<Runnable> confirmations = new ArrayList<>();
     private final RaftSettings settings;
+    private final QuorumGrowth growth;
     private int activeTerm = -1;
     private boolean queryInProgress;
 
-    ProposalQueue(RaftSettings settings) {
+    ProposalQueue(RaftSettings settings, QuorumGrowth growth) {
+        this.growth = growth;
         this.settings = settings;
     }
 
@@ -46,6 +48,10 @@ final class ProposalQueue {
         }
         RaftState state = node.state();
         boolean hasRoom = state.log().lastLogOrSnapshotIndex() - state.commitIndex() < MAX_UNCOMMITTED_ENTRIES;
+        Membership nextMembership = growth.pollNextMembership(term, state.commitIndex());
+        if (nextMembership != null) {
+            return Optional.of(node.replicate(nextMembership));
+        }
         if (hasRoom && !entries.isEmpty()) {
             return Optional.of(node.replicate(entries.remove()));
         }

@@ -7,11 +7,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 
-/** The validated membership of the quorum, as one voter sees it. */
+/** The validated configuration of one controller. Its voters are those of a new cluster; later the log names them. */
 record QuorumConfig(int localId, SortedMap<Integer, Endpoint> endpoints, RaftSettings settings) {
     QuorumConfig {
-        if (endpoints.size() != 1 && endpoints.size() != 3) {
-            throw new OperatorException("a quorum has 1 or 3 controllers, but voterIds=" + endpoints.keySet());
+        if (endpoints.size() != 1
+                && endpoints.size() != Membership.SMALL_SIZE
+                && endpoints.size() != Membership.LARGE_SIZE) {
+            throw new OperatorException("a quorum has 1, 3 or 5 controllers, but voterIds=" + endpoints.keySet());
         }
         if (!endpoints.containsKey(localId)) {
             throw new OperatorException("nodeId=" + localId + " is not in voterIds=" + endpoints.keySet());

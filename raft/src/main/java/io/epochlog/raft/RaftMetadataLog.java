@@ -2,57 +2,51 @@ package io.epochlog.raft;
 
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
-import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.runtime.network.PeerConnection;
-import io.epochlog.runtime.network.PeerListener;
-import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * {@link MetadataLog} on MicroRaft, confined to the state thread. A voter reads its disk, waits for its peers' reports
  * (R13), and then joins the quorum. Its files are in the directory {@code raft}.
  */
 public final class RaftMetadataLog implements MetadataLog {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RaftMetadataLog.class);
-    private static final long FIRST_WAIT_REPORT_MS = 3_000;
-    private static final long WAIT_REPORT_INTERVAL_MS = 10_000;
+    private final QuorumConfig config;
+    /** Both are null until the disk has been read. */
+    private @Nullable LocalVoter voter;
 
-    private final VoterContext context;
-    private final ClusterIdGuard clusterIdGuard;
-    private final Set<Integer> joinedPeerIds = new TreeSet<>();
-    private @Nullable RecoveredState recovered;
-    private @Nullable JoinedVoter voter;
+    private @Nullable WaitReporter waitReporter;
 
-    private RaftMetadataLog(NodeRuntime runtime, QuorumConfig config, Listener listener) {
-        clusterIdGuard = new ClusterIdGuard(config);
-        context = new VoterContext(
-                runtime, config, listener, new AsyncStore(runtime, config), new CatchUpGuard(config), new TreeMap<>());
+    private RaftMetadataLog(QuorumConfig config) {
+        this.config = config;
     }
 
     /**
      * Starts a voter and returns at once. Call on the state thread. The listener first receives the stored snapshot, if
      * any, and then the entries after it.
      *
-     * @param voters the peer endpoints of all controllers, one or three, including this one
+     * @param voters the peer endpoints of one, three or five controllers, including this one. They are the voters of a
+     *     new cluster; later the log names the voters
      */
     public static RaftMetadataLog start(
             NodeRuntime runtime, Map<Integer, Endpoint> voters, RaftSettings settings, Listener listener) {
-        RaftMetadataLog log = new RaftMetadataLog(
-                runtime, new QuorumConfig(runtime.nodeId(), new TreeMap<>(voters), settings), listener);
+        QuorumConfig config = new QuorumConfig(runtime.nodeId(), new TreeMap<>(voters), settings);
+        RaftMetadataLog log = new RaftMetadataLog(config);
         log.registerGauges(runtime.metrics());
-        log.context.store().recoverState(log::connectToPeers);
+        AsyncStore store = new AsyncStore(runtime, config);
+        store.recoverState(state -> {
+            runtime.metrics()
+                    .createCounter("raft_damaged_starts_total", "Starts that found a damaged log or snapshot")
+                    .add(state.damaged() ? 1 : 0);
+            LocalVoter started = new LocalVoter(runtime, config, listener, store, state);
+            log.voter = started;
+            log.waitReporter = new WaitReporter(started);
+            started.connectToPeers();
+        });
         return log;
     }
 
@@ -63,220 +57,100 @@ public final class RaftMetadataLog implements MetadataLog {
             throw new IllegalArgumentException(
                     "entryBytes=" + entry.remaining() + " exceeds maxEntryBytes=" + RaftSettings.MAX_ENTRY_BYTES);
         }
-        if (voter != null) {
-            voter.appendEntry(RaftModels.copyBuffer(entry));
-        }
+        findJoinedVoter().ifPresent(joined -> joined.appendEntry(RaftModels.copyBuffer(entry)));
     }
 
     @Override
     public void confirmLeadership(Runnable callback) {
-        if (voter != null) {
-            voter.confirmLeadership(callback);
-        }
+        findJoinedVoter().ifPresent(joined -> joined.confirmLeadership(callback));
+    }
+
+    @Override
+    public void addVoters(Map<Integer, Endpoint> addedVoters) {
+        findJoinedVoter().ifPresent(joined -> joined.addVoters(addedVoters));
+    }
+
+    @Override
+    public void transferLeadership(int peerId) {
+        findJoinedVoter().ifPresent(joined -> joined.transferLeadership(peerId));
     }
 
     @Override
     public int getLeaderId() {
-        return voter == null ? -1 : VoterId.toNodeId(voter.getState().leader());
+        return findJoinedVoter().map(JoinedVoter::getLeaderId).orElse(-1);
     }
 
     @Override
     public boolean isCaughtUp() {
-        return voter != null && voter.isCaughtUp();
+        return findJoinedVoter().map(JoinedVoter::isCaughtUp).orElse(false);
+    }
+
+    @Override
+    public @Nullable String findWaitReason() {
+        return waitReporter == null ? null : waitReporter.findWaitReason();
+    }
+
+    @Override
+    public List<Integer> listVoterIds() {
+        return voter == null
+                ? config.getVoterIds()
+                : voter.getContext().memberships().getAtIndex(getCommitIndex()).voterIds();
+    }
+
+    @Override
+    public Map<Integer, Endpoint> getControllerEndpoints() {
+        if (voter == null) {
+            return config.endpoints();
+        }
+        VoterContext context = voter.getContext();
+        Map<Integer, Endpoint> endpoints = new TreeMap<>();
+        for (int nodeId : voter.listMemberIds()) {
+            endpoints.put(
+                    nodeId,
+                    nodeId == config.localId()
+                            ? config.getEndpoint(nodeId)
+                            : context.getLink(nodeId).getAdvertisedEndpoint());
+        }
+        return endpoints;
     }
 
     @Override
     public List<Integer> listFailedPeerIds() {
-        return context.config().getPeerIds().stream()
-                .filter(peerId -> !joinedPeerIds.contains(peerId)
-                        || !context.getLink(peerId).isResponsive())
-                .toList();
+        return listPeerIdsWithoutVersion(0);
     }
 
     @Override
     public List<Integer> listPeerIdsWithoutVersion(int protocolVersion) {
-        List<Integer> failedIds = listFailedPeerIds();
-        return context.config().getPeerIds().stream()
-                .filter(peerId ->
-                        failedIds.contains(peerId) || context.getLink(peerId).getProtocolVersion() < protocolVersion)
+        return listVoterIds().stream()
+                .filter(id -> id != config.localId() && !isJoinedPeer(id, protocolVersion))
                 .toList();
+    }
+
+    private boolean isJoinedPeer(int peerId, int minProtocolVersion) {
+        return voter != null
+                && voter.getContext().links().hasStatus(peerId, PeerMessage.Status::joined)
+                && voter.getContext().getLink(peerId).getProtocolVersion() >= minProtocolVersion;
+    }
+
+    private Optional<JoinedVoter> findJoinedVoter() {
+        return Optional.ofNullable(voter == null ? null : voter.findJoinedVoter());
+    }
+
+    private long getCommitIndex() {
+        return findJoinedVoter().map(joined -> joined.getState().commitIndex()).orElse(0L);
     }
 
     private void registerGauges(Metrics metrics) {
         metrics.registerGauge(
                 "raft_term",
                 "Current term",
-                () -> voter == null ? 0 : voter.getState().term());
-        metrics.registerGauge(
-                "raft_commit_index",
-                "Last committed index",
-                () -> voter == null ? 0 : voter.getState().commitIndex());
+                () -> findJoinedVoter().map(joined -> joined.getState().term()).orElse(0));
+        metrics.registerGauge("raft_commit_index", "Last committed index", this::getCommitIndex);
         metrics.registerGauge(
                 "raft_failed_peers",
                 "Other voters that are silent or have not joined",
                 () -> listFailedPeerIds().size());
         metrics.registerGauge("raft_leader_id", "Node ID of the presumed leader, or -1", this::getLeaderId);
         metrics.registerGauge("raft_caught_up", "1 once caught up since the start", () -> isCaughtUp() ? 1 : 0);
-    }
-
-    private void connectToPeers(RecoveredState state) {
-        NodeRuntime runtime = context.runtime();
-        recovered = state;
-        clusterIdGuard.setClusterId(state.clusterId());
-        runtime.metrics()
-                .createCounter("raft_damaged_starts_total", "Starts that found a damaged log or snapshot")
-                .add(state.damaged() ? 1 : 0);
-        long incarnation = runtime.random().nextLong(1, Long.MAX_VALUE);
-        for (int peerId : context.config().getPeerIds()) {
-            context.links()
-                    .put(peerId, new PeerLink(runtime, context.config(), peerId, incarnation, new LinkListener()));
-        }
-        runtime.network().listen(PeerService.RAFT, this::acceptConnection);
-        runtime.loop().repeatEveryMs(context.config().settings().heartbeatIntervalMs(), this::handleTick);
-        runtime.loop().scheduleMs(FIRST_WAIT_REPORT_MS, this::logWaitReason);
-        handleTick();
-        joinQuorumIfReported();
-    }
-
-    private PeerListener acceptConnection(PeerConnection connection) {
-        PeerLink link = context.links().get(connection.getRemoteNodeId());
-        if (link != null) {
-            return link.acceptConnection(connection);
-        }
-        return new PeerListener() {
-            @Override
-            public void handleMessage(ByteBuffer message) {
-                throw new MalformedDataException("nodeId=" + connection.getRemoteNodeId() + " is not in peerIds="
-                        + context.links().keySet());
-            }
-
-            @Override
-            public void handleClose(CloseReason reason) {}
-        };
-    }
-
-    /** A log without a stored ID passes as any cluster's, so the ID is stored as soon as it is applied. */
-    private void storeClusterIdIfNew() {
-        UUID committedId = context.listener().getClusterId();
-        if (committedId != null && clusterIdGuard.getClusterId() == null) {
-            clusterIdGuard.setClusterId(committedId);
-            context.store().persistClusterId(committedId);
-        }
-    }
-
-    private void handleTick() {
-        storeClusterIdIfNew();
-        if (voter != null) {
-            voter.handleTick();
-        }
-        context.links().values().forEach(PeerLink::handleTick);
-    }
-
-    private void joinQuorumIfReported() {
-        if (recovered == null || !context.guard().getAwaitedPeerIds().isEmpty()) {
-            return;
-        }
-        int fenceTerm = context.guard().computeFenceTerm(recovered.term());
-        LOGGER.info(
-                "Joining the controller quorum in term={} with lastPosition={}; candidates need {}",
-                fenceTerm,
-                recovered.getLastPosition(),
-                context.guard().getRequiredPosition());
-        context.store().persistTerm(fenceTerm);
-        voter = new JoinedVoter(context, recovered, fenceTerm);
-        recovered = null;
-        context.links().values().forEach(PeerLink::sendStatus);
-        voter.startNode();
-    }
-
-    private void logWaitReason() {
-        context.runtime().loop().scheduleMs(WAIT_REPORT_INTERVAL_MS, this::logWaitReason);
-        if (voter == null) {
-            LOGGER.warn(
-                    "A starting controller needs a report from every other controller; waiting for {}. If one is"
-                            + " permanently dead, start an empty node with its ID or name it in controller.lost.voters",
-                    context.guard().getAwaitedPeerIds().stream()
-                            .map(id -> context.getLink(id).describeState())
-                            .toList());
-        } else if (getLeaderId() < 0) {
-            LOGGER.warn(
-                    "The controller quorum has no leader: lastPosition={}, candidates need {}, unresponsive={}",
-                    voter.getLastPosition(),
-                    context.guard().getRequiredPosition(),
-                    context.links().values().stream()
-                            .filter(link -> !link.isResponsive())
-                            .map(PeerLink::describeState)
-                            .toList());
-        }
-        for (int peerId : context.config().getPeerIds()) {
-            if (clusterIdGuard.isForeignPeer(peerId)) {
-                LOGGER.warn(
-                        "Ignoring voterId={}, whose data is not of clusterId={}",
-                        peerId,
-                        clusterIdGuard.getClusterId());
-            }
-        }
-        for (int lostId : context.config().settings().lostVoterIds()) {
-            if (lostId != context.config().localId() && context.getLink(lostId).isResponsive()) {
-                LOGGER.warn("voterId={} responds; remove it from controller.lost.voters", lostId);
-            }
-        }
-    }
-
-    private final class LinkListener implements PeerLink.Listener {
-        @Override
-        public PeerMessage.Status createStatus() {
-            if (voter != null) {
-                return new PeerMessage.Status(
-                        true,
-                        voter.getState().term(),
-                        voter.getLastPosition(),
-                        getLeaderId(),
-                        context.store().hasPendingWrites(),
-                        clusterIdGuard.getClusterId());
-            }
-            RecoveredState state = Objects.requireNonNull(recovered);
-            return new PeerMessage.Status(
-                    false, state.term(), state.getLastPosition(), -1, false, clusterIdGuard.getClusterId());
-        }
-
-        @Override
-        public void handleStatus(int peerId, PeerMessage.Status status) {
-            clusterIdGuard.recordReport(peerId, status.clusterId());
-            joinedPeerIds.remove(peerId);
-            if (clusterIdGuard.isForeignPeer(peerId)) {
-                return;
-            }
-            if (status.joined()) {
-                joinedPeerIds.add(peerId);
-            }
-            context.guard().recordReport(peerId, status);
-            joinQuorumIfReported();
-            if (voter != null) {
-                voter.handleStatus(peerId, status);
-            }
-        }
-
-        @Override
-        public void handleMessage(int peerId, PeerMessage message) {
-            if (voter != null && !clusterIdGuard.isForeignPeer(peerId)) {
-                voter.handleMessage(peerId, message);
-                storeClusterIdIfNew();
-            }
-        }
-
-        @Override
-        public void handleReconnect(int peerId) {
-            if (voter != null) {
-                voter.retransmitRequest(peerId);
-            }
-        }
-
-        @Override
-        public void handleRefusal(int peerId) {
-            if (voter != null) {
-                voter.handleRefusal(peerId);
-            }
-        }
     }
 }

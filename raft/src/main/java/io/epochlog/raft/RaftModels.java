@@ -1,6 +1,5 @@
 package io.epochlog.raft;
 
-import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.BaseLogEntry;
@@ -11,6 +10,7 @@ import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Converts between this module's records and MicroRaft's model objects. */
@@ -18,7 +18,7 @@ final class RaftModels {
     static final String GROUP_ID = "metadata";
     static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
-    /** Opens a term or pads the log. Every other operation in the log is a {@link ByteBuffer}. */
+    /** Opens a term or pads the log. Every other operation in the log is a {@link ByteBuffer} or a {@link Membership}. */
     static final Object NO_OPERATION = "no operation";
 
     private RaftModels() {}
@@ -33,24 +33,19 @@ final class RaftModels {
 
     static FileRecord.Entry toRecord(LogEntry entry) {
         return new FileRecord.Entry(
-                getPosition(entry), entry.getOperation() instanceof ByteBuffer payload ? payload : null);
+                getPosition(entry),
+                entry.getOperation() instanceof ByteBuffer payload ? payload : null,
+                entry.getOperation() instanceof Membership membership ? membership : null);
     }
 
     static LogEntry toLogEntry(FileRecord.Entry record) {
         return FACTORY.createLogEntryBuilder()
                 .setTerm(record.position().term())
                 .setIndex(record.position().index())
-                .setOperation(record.payload() == null ? NO_OPERATION : record.payload())
-                .build();
-    }
-
-    static RaftGroupMembersView createMembersView(QuorumConfig config) {
-        List<RaftEndpoint> members =
-                config.getVoterIds().stream().<RaftEndpoint>map(VoterId::new).toList();
-        return FACTORY.createRaftGroupMembersViewBuilder()
-                .setLogIndex(0)
-                .setMembers(members)
-                .setVotingMembers(members)
+                .setOperation(
+                        record.payload() == null
+                                ? Objects.requireNonNullElse(record.membership(), NO_OPERATION)
+                                : record.payload())
                 .build();
     }
 
@@ -66,12 +61,11 @@ final class RaftModels {
                 .build();
     }
 
-    /** Returns MicroRaft's initial state: {@code recovered}, in {@code fenceTerm}, whose vote is already cast. */
-    static RestoredRaftState createRestoredState(QuorumConfig config, RecoveredState recovered, int fenceTerm) {
-        VoterId localId = new VoterId(config.localId());
-        RaftGroupMembersView members = createMembersView(config);
+    /** Returns MicroRaft's initial state: {@code recovered}, in {@code term}, whose vote is already cast. */
+    static RestoredRaftState createRestoredState(
+            VoterId localId, RaftGroupMembersView members, RecoveredState recovered, int term) {
         LogPosition position = recovered.snapshot().position();
-        List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices();
+        List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices(recovered.getSnapshotMembership());
         SnapshotSlice.fillSlices(slices, recovered.snapshot().bytes());
         SnapshotEntry snapshot = FACTORY.createSnapshotEntryBuilder()
                 .setTerm(position.term())
@@ -88,7 +82,7 @@ final class RaftModels {
                         .build(),
                 members,
                 FACTORY.createRaftTermPersistentStateBuilder()
-                        .setTerm(fenceTerm)
+                        .setTerm(term)
                         .setVotedFor(localId)
                         .build(),
                 snapshot,

@@ -21,6 +21,9 @@ final class SnapshotFile {
         ByteBuffer bytes = snapshot.bytes().slice();
         List<FileRecord> records = new ArrayList<>();
         records.add(new FileRecord.SnapshotStart(snapshot.position(), bytes.remaining()));
+        if (snapshot.membership() != null) {
+            records.add(new FileRecord.MembershipEntry(snapshot.position(), snapshot.membership()));
+        }
         while (bytes.hasRemaining()) {
             int length = Math.min(RECORD_BYTES, bytes.remaining());
             records.add(new FileRecord.SnapshotBytes(bytes.slice(bytes.position(), length)));
@@ -37,7 +40,14 @@ final class SnapshotFile {
         List<Snapshot> started = new ArrayList<>();
         boolean intact = RecordFile.readRecords(disk, PATH, FileRecord.CODEC, record -> {
             if (record instanceof FileRecord.SnapshotStart start && started.isEmpty()) {
-                started.add(new Snapshot(start.position(), ByteBuffer.allocate(start.sizeBytes())));
+                started.add(new Snapshot(start.position(), ByteBuffer.allocate(start.sizeBytes()), null));
+            } else if (record instanceof FileRecord.MembershipEntry entry && !started.isEmpty()) {
+                started.set(
+                        0,
+                        new Snapshot(
+                                started.getFirst().position(),
+                                started.getFirst().bytes(),
+                                entry.membership()));
             } else if (record instanceof FileRecord.SnapshotBytes part && !started.isEmpty()) {
                 started.getFirst().bytes().put(part.bytes());
             } else {

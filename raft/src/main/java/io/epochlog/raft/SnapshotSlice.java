@@ -14,15 +14,17 @@ final class SnapshotSlice {
     /** Keeps a slice of the largest possible buffer within one message. */
     static final int SLICE_COUNT = 64;
 
+    private final @Nullable Membership membership;
     private @Nullable ByteBuffer bytes;
 
-    SnapshotSlice(@Nullable ByteBuffer bytes) {
+    SnapshotSlice(@Nullable ByteBuffer bytes, @Nullable Membership membership) {
         this.bytes = bytes;
+        this.membership = membership;
     }
 
-    static List<SnapshotSlice> createEmptySlices() {
+    static List<SnapshotSlice> createEmptySlices(Membership membership) {
         return IntStream.range(0, SLICE_COUNT)
-                .mapToObj(_ -> new SnapshotSlice(null))
+                .mapToObj(_ -> new SnapshotSlice(null, membership))
                 .toList();
     }
 
@@ -46,6 +48,12 @@ final class SnapshotSlice {
         parts.forEach(part -> content.put(part.duplicate()));
         fillSlices(slices, content.flip());
         return content;
+    }
+
+    /** Returns the membership at the snapshot, or null if the slice arrived in protocol version 1. */
+    @Nullable
+    Membership getMembership() {
+        return membership;
     }
 
     /** Returns null while the snapshot is being serialized. */

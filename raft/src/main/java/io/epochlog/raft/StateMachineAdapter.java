@@ -22,23 +22,25 @@ final class StateMachineAdapter implements StateMachine {
 
     private final MetadataLog.Listener listener;
     private final AsyncStore store;
+    private final MembershipHistory memberships;
     private final Supplier<RaftState> stateSource;
-    private final int fenceTerm;
+
     private final long storedSnapshotIndex;
     private final Metrics.Counter activationCounter;
     private final Metrics.Counter installCounter;
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
+    private int fenceTerm;
     private int queuedActiveTerm = INACTIVE;
     private int activeTerm = INACTIVE;
     private long bytesSinceSnapshot;
     private boolean caughtUp;
 
-    StateMachineAdapter(
-            VoterContext context, Supplier<RaftState> stateSource, int fenceTerm, long storedSnapshotIndex) {
+    StateMachineAdapter(VoterContext context, Supplier<RaftState> stateSource, long storedSnapshotIndex) {
         this.listener = context.listener();
         this.store = context.store();
         this.stateSource = stateSource;
-        this.fenceTerm = fenceTerm;
+        memberships = context.memberships();
+        fenceTerm = context.guard().getFenceTerm();
         this.storedSnapshotIndex = storedSnapshotIndex;
         Metrics metrics = context.runtime().metrics();
         activationCounter = metrics.createCounter("raft_activations_total", "Times this controller became active");
@@ -65,6 +67,11 @@ final class StateMachineAdapter implements StateMachine {
         return caughtUp;
     }
 
+    void resetCatchUp(int newFenceTerm) {
+        fenceTerm = newFenceTerm;
+        caughtUp = false;
+    }
+
     /** Handles a committed entry, or a linearizable query, whose operation is its callback. */
     @Override
     public Object runOperation(long commitIndex, Object operation) {
@@ -81,6 +88,12 @@ final class StateMachineAdapter implements StateMachine {
             if (entryTerm >= fenceTerm) {
                 events.add(listener::handleNewEntry);
             }
+        } else if (operation instanceof Membership membership) {
+            LOGGER.info(
+                    "The controller quorum has voterIds={} and learnerIds={} from index={}",
+                    membership.voterIds(),
+                    membership.listLearnerIds(),
+                    commitIndex);
         } else if (state.role() == RaftRole.LEADER && entryTerm == state.term() && queuedActiveTerm == INACTIVE) {
             queuedActiveTerm = entryTerm;
             events.add(() -> activateListener(entryTerm));
@@ -92,13 +105,15 @@ final class StateMachineAdapter implements StateMachine {
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
         LogPosition position = RaftModels.getPosition(stateSource.get().log().getLogEntry(commitIndex));
-        List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices();
+        Membership membership = memberships.getAtIndex(commitIndex);
+        Membership storedMembership = memberships.toStoredForm(membership);
+        List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices(membership);
         slices.forEach(chunkConsumer);
         bytesSinceSnapshot = 0;
         events.add(() -> {
             Supplier<ByteBuffer> serializer = listener.captureSnapshot();
             store.persistLocalSnapshot(
-                    () -> new Snapshot(position, serializer.get()),
+                    () -> new Snapshot(position, serializer.get(), storedMembership),
                     snapshot -> SnapshotSlice.fillSlices(slices, snapshot.bytes()));
         });
     }
@@ -107,12 +122,16 @@ final class StateMachineAdapter implements StateMachine {
     public void installSnapshot(long commitIndex, List<Object> chunks) {
         detectDeactivation();
         LogPosition position = RaftModels.getPosition(stateSource.get().log().snapshotEntry());
-        ByteBuffer bytes = SnapshotSlice.joinSlices(
-                chunks.stream().map(SnapshotSlice.class::cast).toList());
+        List<SnapshotSlice> slices =
+                chunks.stream().map(SnapshotSlice.class::cast).toList();
+        ByteBuffer bytes = SnapshotSlice.joinSlices(slices);
         bytesSinceSnapshot = 0;
         if (commitIndex > storedSnapshotIndex) {
             installCounter.increment();
-            store.persistReceivedSnapshot(new Snapshot(position, bytes));
+            Snapshot snapshot = new Snapshot(
+                    position, bytes, memberships.toStoredForm(slices.getFirst().getMembership()));
+            store.persistReceivedSnapshot(snapshot);
+            memberships.recordSnapshot(snapshot);
         }
         events.add(() -> listener.restoreSnapshot(commitIndex, bytes.slice()));
         detectCatchUp(position.term());
@@ -126,7 +145,7 @@ final class StateMachineAdapter implements StateMachine {
     /** R13: an entry of the fence term or later follows everything that was committed before this process started. */
     private void detectCatchUp(int appliedTerm) {
         if (!caughtUp && appliedTerm >= fenceTerm) {
-            events.add(() -> store.runWhenDurable(() -> caughtUp = true));
+            events.add(() -> store.runWhenDurable(() -> caughtUp |= appliedTerm >= fenceTerm));
         }
     }
 

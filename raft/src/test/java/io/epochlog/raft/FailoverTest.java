@@ -40,6 +40,19 @@ class FailoverTest {
     }
 
     @Test
+    void transfersLeadershipToNamedVoter() {
+        for (int seed = 0; seed < 20; seed++) {
+            TestQuorum quorum = TestQuorum.startVoters(new TestQuorum(seed, seed % 2 == 0 ? 3 : 5));
+            quorum.getSimulation().runForMs(500);
+            int leaderId = quorum.awaitLeaderId();
+            int successorId = quorum.getOtherIds(leaderId).getLast();
+            quorum.getVoter(leaderId).getLog().transferLeadership(successorId);
+            quorum.getSimulation().runForMs(100);
+            assertThat(quorum.findLeaderId()).isEqualTo(successorId);
+        }
+    }
+
+    @Test
     void keepsLeaderWhileAllDisksStall() {
         TestQuorum quorum = TestQuorum.startThreeVoters(1);
         int activationCount = quorum.getHistory().getActivationCount();

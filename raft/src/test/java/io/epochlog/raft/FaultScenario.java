@@ -1,22 +1,34 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /**
  * One seeded run: appends under random faults, then no faults, after which the quorum must make progress. Any number of
- * voters may stop at once, but a disk regresses only when the last regressed voter has caught up.
+ * voters may stop at once, but a disk regresses only when the last regressed voter has caught up. Once all have held
+ * the set of five voters, a second disk may be emptied or damaged, and progress is also required with dead voters.
  */
 final class FaultScenario {
-    private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+    enum Layout {
+        THREE,
+        /** Each start draws the protocol version, as during an upgrade and its rollback. */
+        THREE_OF_MIXED_VERSIONS,
+        FIVE,
+        GROWING
+    }
+
     private static final int FAULT_COUNT = 40;
 
     private final TestQuorum quorum;
@@ -24,26 +36,45 @@ final class FaultScenario {
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final Map<Integer, SimulatedDisk.Snapshot> backups = new TreeMap<>();
-    private int regressedId = -1;
+    private final Layout layout;
+    private final List<Integer> nodeIds;
+    private final Set<Integer> regressedIds = new TreeSet<>();
+    /** The regressed voter that cannot detect it. */
+    private int rolledBackId = -1;
+
+    private int regressionLimit = 1;
     private boolean appending = true;
 
-    FaultScenario(long seed) {
+    FaultScenario(long seed, Layout layout) {
+        this.layout = layout;
         random = new SplittableRandom(seed).split();
         RaftSettings settings = new RaftSettings(
                 100, 4, 2 + random.nextInt(60), 1 + random.nextInt(20_000), 1 + random.nextInt(4_000), Set.of());
-        quorum = new TestQuorum(seed, 3, settings, 8 + random.nextInt(2_000));
+        quorum = new TestQuorum(seed, layout == Layout.FIVE ? 5 : 3, settings, 8 + random.nextInt(2_000));
+        if (layout == Layout.GROWING) {
+            quorum.prepareGrowth();
+        }
+        nodeIds = quorum.listNodeIds();
         simulation = quorum.getSimulation();
         network = simulation.getNetwork();
     }
 
     TestQuorum runScenario() {
         network.setDelayNanos(20_000, 100_000L << random.nextInt(8));
-        NODE_IDS.forEach(id -> quorum.getNode(id).setMaxThreadDelayNanos(100_000L << random.nextInt(10)));
+        nodeIds.forEach(id -> quorum.getNode(id).setMaxThreadDelayNanos(100_000L << random.nextInt(10)));
         simulation.addStepHook(this::detectRecovery);
         quorum.startStoppedVoters();
         submitRequests();
         int maxPauseExponent = 7 + random.nextInt(6);
+        int growthIndex = layout == Layout.GROWING ? random.nextInt(FAULT_COUNT / 2) : FAULT_COUNT;
         for (int index = 0; index < FAULT_COUNT; index++) {
+            if (index >= growthIndex && quorum.findLeaderId() >= 0) {
+                quorum.requestGrowth(quorum.findLeaderId());
+            }
+            // Controllers with different configurations create no new cluster.
+            if (layout == Layout.GROWING && quorum.getHistory().getEntryCount() > 0 && random.nextInt(10) == 0) {
+                quorum.listAllInConfiguration(1 + random.nextInt(3));
+            }
             simulation.runForMs(random.nextLong(1L << random.nextInt(maxPauseExponent)));
             injectFault();
             if (random.nextInt(5) == 0) {
@@ -51,8 +82,14 @@ final class FaultScenario {
                 simulation.runForMs(random.nextLong(1_000));
             }
         }
-        repairFaults();
         appending = false;
+        if (regressionLimit == 2) {
+            checkProgressWithDeadVoters();
+        }
+        repairFaults();
+        if (layout == Layout.GROWING) {
+            quorum.completeGrowth();
+        }
         quorum.commitEntries(3, 0);
         quorum.awaitConvergence();
         return quorum;
@@ -77,9 +114,12 @@ final class FaultScenario {
 
     private void injectFault() {
         int leaderId = quorum.findLeaderId();
-        int nodeId = leaderId >= 0 && random.nextInt(3) == 0 ? leaderId : 1 + random.nextInt(3);
-        int peerId = quorum.getOtherIds(nodeId).get(random.nextInt(2));
+        int nodeId = leaderId >= 0 && random.nextInt(3) == 0 ? leaderId : 1 + random.nextInt(nodeIds.size());
+        int peerId = quorum.getOtherIds(nodeId).get(random.nextInt(nodeIds.size() - 1));
         SimulatedNode node = quorum.getNode(nodeId);
+        if (layout == Layout.THREE_OF_MIXED_VERSIONS && !node.isRunning()) {
+            node.setMaxProtocolVersion(random.nextBoolean() ? FeatureVersion.V1 : FeatureVersion.V2);
+        }
         switch (random.nextInt(19)) {
             case 0 -> node.kill();
             case 1 -> node.losePower();
@@ -93,7 +133,7 @@ final class FaultScenario {
             case 9 -> node.getDisk().crashAfterOperations(random.nextInt(30));
             case 10 -> node.getDisk().failNextSync();
             case 11 -> backups.put(nodeId, node.getDisk().captureSnapshot());
-            case 12 -> NODE_IDS.forEach(id -> quorum.getNode(id).losePower());
+            case 12 -> nodeIds.forEach(id -> quorum.getNode(id).losePower());
             case 13, 14, 15 -> regressDisk(node);
             case 16 -> network.unblockAllLinks();
             default -> quorum.startStoppedVoters();
@@ -101,32 +141,67 @@ final class FaultScenario {
     }
 
     private void regressDisk(SimulatedNode node) {
-        if (regressedId >= 0 && regressedId != node.getNodeId()) {
+        int nodeId = node.getNodeId();
+        if (!regressedIds.contains(nodeId) && regressedIds.size() == regressionLimit) {
             return;
         }
-        regressedId = node.getNodeId();
+        regressedIds.add(nodeId);
         node.losePower();
-        SimulatedDisk.Snapshot backup = backups.get(regressedId);
-        if (backup != null && random.nextBoolean()) {
+        SimulatedDisk.Snapshot backup = backups.get(nodeId);
+        if (backup != null
+                && (rolledBackId == nodeId || !regressedIds.contains(rolledBackId))
+                && random.nextBoolean()) {
+            rolledBackId = nodeId;
             node.getDisk().restoreSnapshot(backup);
         } else if (random.nextBoolean()) {
             node.getDisk().wipe();
         } else {
             node.getDisk().flipRandomBit("raft/");
         }
-        quorum.startVoter(regressedId);
+        quorum.startVoter(nodeId);
     }
 
     private void detectRecovery() {
-        TestVoter voter = quorum.getVoter(regressedId);
-        if (voter != null && voter.getLog().isCaughtUp()) {
-            regressedId = -1;
+        regressedIds.removeIf(this::isCaughtUp);
+        if (regressionLimit == 1 && nodeIds.size() == 5 && nodeIds.stream().allMatch(this::isCaughtUpWithFiveVoters)) {
+            regressionLimit = 2;
         }
+    }
+
+    private boolean isCaughtUp(int nodeId) {
+        return quorum.getVoter(nodeId) != null
+                && quorum.getVoter(nodeId).getLog().isCaughtUp();
+    }
+
+    private boolean isCaughtUpWithFiveVoters(int nodeId) {
+        return isCaughtUp(nodeId)
+                && quorum.getVoter(nodeId).getLog().listVoterIds().size() == 5;
+    }
+
+    /** One voter stays dead through a power loss of all, and through the loss of another's disk. Then a second dies. */
+    private void checkProgressWithDeadVoters() {
+        repairFaults();
+        quorum.awaitConvergence();
+        // Ends the stalls of the disks.
+        simulation.runForMs(2_500);
+        List<Integer> shuffledIds = new ArrayList<>(nodeIds);
+        Collections.shuffle(shuffledIds, random);
+        quorum.getVoter(quorum.awaitLeaderId()).appendEntry(0);
+        simulation.runForMs(random.nextInt(5));
+        nodeIds.forEach(id -> quorum.getNode(id).losePower());
+        shuffledIds.removeLast();
+        shuffledIds.forEach(quorum::startVoter);
+        quorum.commitEntries(1, 0);
+        quorum.awaitConvergence();
+        regressDisk(quorum.getNode(shuffledIds.getFirst()));
+        quorum.awaitConvergence();
+        quorum.getNode(shuffledIds.getLast()).losePower();
+        quorum.commitEntries(1, 0);
     }
 
     private void repairFaults() {
         network.unblockAllLinks();
-        for (int nodeId : NODE_IDS) {
+        for (int nodeId : nodeIds) {
             quorum.getNode(nodeId).resume();
             quorum.getNode(nodeId).getDisk().clearFaults();
         }

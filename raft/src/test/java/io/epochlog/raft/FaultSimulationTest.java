@@ -9,22 +9,27 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@code -Draft.firstSeed} and {@code -Draft.seedCount} select other seeds. */
 class FaultSimulationTest {
     private static final List<String> RARE_BRANCH_COUNTERS =
             List.of("raft_snapshot_installs_total", "raft_ineligible_ballots_total", "raft_damaged_starts_total");
 
-    @Test
-    void keepsCommittedEntriesAndResumesProgress() {
+    @ParameterizedTest
+    @EnumSource
+    void keepsCommittedEntriesAndResumesProgress(FaultScenario.Layout layout) {
         long firstSeed = Long.getLong("raft.firstSeed", 0);
         Map<Long, String> failures = new ConcurrentSkipListMap<>();
         Map<String, Long> totals = new ConcurrentSkipListMap<>();
-        LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 400))
+        LongStream.range(
+                        firstSeed,
+                        firstSeed + Long.getLong("raft.seedCount", layout == FaultScenario.Layout.THREE ? 400 : 150))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        TestQuorum quorum = new FaultScenario(seed).runScenario();
+                        TestQuorum quorum = new FaultScenario(seed, layout).runScenario();
                         RARE_BRANCH_COUNTERS.forEach(name -> totals.merge(name, quorum.sumCounter(name), Long::sum));
                         totals.merge("entries", (long) quorum.getHistory().getEntryCount(), Long::sum);
                         totals.merge("activations", (long) quorum.getHistory().getActivationCount(), Long::sum);
@@ -32,7 +37,7 @@ class FaultSimulationTest {
                         failures.put(seed, failure.toString());
                     }
                 });
-        System.out.println("failureCount=" + failures.size() + " " + totals);
+        System.out.println(layout + ": failureCount=" + failures.size() + " " + totals);
         assertThat(failures.entrySet().stream().limit(10)).isEmpty();
         assertThat(totals.values()).allMatch(total -> total > 0);
     }
@@ -63,6 +68,9 @@ class FaultSimulationTest {
     }
 
     private static long computeTraceHash(long seed) {
-        return new FaultScenario(seed).runScenario().getSimulation().getTraceHash();
+        return new FaultScenario(seed, FaultScenario.Layout.GROWING)
+                .runScenario()
+                .getSimulation()
+                .getTraceHash();
     }
 }

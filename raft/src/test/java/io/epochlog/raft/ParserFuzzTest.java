@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.raft.PeerMessage.Sequences;
-import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.SimulatedDisk;
@@ -27,6 +27,7 @@ class ParserFuzzTest {
             1,
             new TreeMap<>(Map.of(1, new Endpoint("a", 1), 2, new Endpoint("b", 2), 3, new Endpoint("c", 3))),
             RaftSettings.DEFAULTS);
+    private static final Membership MEMBERSHIP = Membership.createWithoutLearners(CONFIG.endpoints());
     private static final LogPosition BASE = new LogPosition(2, 10);
     private static final Sequences SEQUENCES = new Sequences(7, 8);
     private static final List<PeerMessage> RAFT_MESSAGES = List.of(
@@ -35,13 +36,22 @@ class ParserFuzzTest {
             new PeerMessage.BallotResult(true, 3, false),
             new PeerMessage.BallotResult(false, 3, true),
             new PeerMessage.Append(3, BASE, 9, createEntries(3), SEQUENCES),
+            new PeerMessage.Append(
+                    3, BASE, 9, List.of(new FileRecord.Entry(new LogPosition(3, 11), null, MEMBERSHIP)), SEQUENCES),
             new PeerMessage.AppendAccepted(3, 12, SEQUENCES),
             new PeerMessage.AppendRejected(3, 12, 5, SEQUENCES),
-            new PeerMessage.SnapshotOffer(3, BASE, 0, null, SEQUENCES),
-            new PeerMessage.SnapshotOffer(3, BASE, 63, ByteBuffer.wrap(new byte[] {1, 2}), SEQUENCES),
+            new PeerMessage.SnapshotOffer(3, BASE, 0, null, SEQUENCES, null),
+            new PeerMessage.SnapshotOffer(3, BASE, 63, ByteBuffer.wrap(new byte[] {1, 2}), SEQUENCES, MEMBERSHIP),
             new PeerMessage.ChunkRequest(3, 10, 4, SEQUENCES));
 
-    private final MessageConverter converter = new MessageConverter(CONFIG);
+    private final MessageConverter converter = new MessageConverter(
+            CONFIG.settings(),
+            RaftModels.FACTORY
+                    .createRaftGroupMembersViewBuilder()
+                    .setMembers(VoterId.toEndpoints(CONFIG.getVoterIds()))
+                    .setVotingMembers(VoterId.toEndpoints(CONFIG.getVoterIds()))
+                    .build(),
+            MEMBERSHIP);
 
     @Test
     void roundTripsEveryRaftMessage() {
@@ -56,7 +66,14 @@ class ParserFuzzTest {
         RandomGenerator random = new SplittableRandom(1);
         List<PeerMessage> messages = new ArrayList<>(RAFT_MESSAGES);
         messages.add(new PeerMessage.Hello(List.of(1, 2, 3), new Endpoint("a", 1)));
-        messages.add(new PeerMessage.Status(true, 3, BASE, -1, false, new UUID(1, 2)));
+        messages.add(new PeerMessage.Status(
+                true,
+                3,
+                BASE,
+                -1,
+                false,
+                new UUID(1, 2),
+                new PeerMessage.CatchUpState(3, 3, true, false, MEMBERSHIP, true)));
         int rejectedCount = 0;
         for (int iteration = 0; iteration < 50_000; iteration++) {
             try {
@@ -71,7 +88,7 @@ class ParserFuzzTest {
     @Test
     void recoversPrefixFromMutatedFilesAndReportsDamage() throws IOException {
         List<FileRecord.Entry> entries = createEntries(8);
-        Snapshot snapshot = new Snapshot(BASE, ByteBuffer.wrap(new byte[100]));
+        Snapshot snapshot = new Snapshot(BASE, ByteBuffer.wrap(new byte[100]), null);
         for (int seed = 0; seed < 3_000; seed++) {
             RandomGenerator random = new SplittableRandom(seed);
             SimulatedDisk disk = new SimulatedDisk(seed);
@@ -111,18 +128,20 @@ class ParserFuzzTest {
 
     private RaftMessage decodeMessage(ByteBuffer bytes) {
         return converter.toRaftMessage(
-                new VoterId(2), Envelope.decodeCopy(bytes, Codec.FIRST_VERSION).message());
+                new VoterId(2),
+                Envelope.decodeCopy(bytes, FeatureVersion.LATEST).message());
     }
 
     private static ByteBuffer encodeMessage(PeerMessage message) {
-        return Envelope.CODEC.encode(new Envelope(1, 2, 3, 4, message));
+        return Envelope.CODEC.encode(new Envelope(1, 2, 3, 4, message), FeatureVersion.LATEST);
     }
 
     private static List<FileRecord.Entry> createEntries(int count) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(number -> new FileRecord.Entry(
                         new LogPosition(3, BASE.index() + number),
-                        number == 1 ? null : ByteBuffer.wrap(new byte[number])))
+                        number == 1 ? null : ByteBuffer.wrap(new byte[number]),
+                        null))
                 .toList();
     }
 

@@ -83,11 +83,13 @@ class RecoveryTest {
         int emptiedId = quorum.getOtherIds(leaderId).getLast();
         network.partition(leaderId, staleId);
         quorum.commitEntries(1, 0);
-        // The stalled disk lets the leader report its position, but not win the next election.
-        quorum.getNode(leaderId).stallLoops("raft", 5_000);
         quorum.getNode(emptiedId).kill();
         quorum.getNode(emptiedId).getDisk().wipe();
         quorum.startVoter(emptiedId);
+        // The disk stalls after the leader has persisted the fence term and reported, so it cannot win the next
+        // election.
+        quorum.getSimulation().runUntil(() -> quorum.getTerm(emptiedId) > 0, 1_000);
+        quorum.getNode(leaderId).stallLoops("raft", 5_000);
         quorum.getSimulation().runForMs(4_000);
         assertThat(quorum.findLeaderId()).isEqualTo(-1);
         assertThat(quorum.getNode(emptiedId).getMetrics().getCount("raft_ineligible_ballots_total"))
@@ -165,7 +167,7 @@ class RecoveryTest {
 
     @Test
     void refusesUnsupportedMembership() {
-        assertThatThrownBy(() -> new TestQuorum(1, 2).startVoter(1)).hasMessageContaining("1 or 3 controllers");
+        assertThatThrownBy(() -> new TestQuorum(1, 2).startVoter(1)).hasMessageContaining("1, 3 or 5 controllers");
         assertThatThrownBy(() -> new TestQuorum(1, 3).startVoter(4)).hasMessageContaining("nodeId=4 is not in");
         assertThatThrownBy(() -> new TestQuorum(1, 3).startVoter(1, 2, 3)).hasMessageContaining("not a minority");
     }

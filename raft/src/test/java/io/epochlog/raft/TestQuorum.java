@@ -9,13 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Simulated voters with the IDs 1 to {@code voterCount}, all checked against one {@link CommitHistory}. */
 final class TestQuorum {
     static final long TIMEOUT_MS = 30_000;
 
+    static final List<Integer> ADDED_IDS = List.of(4, 5);
+
+    private final int initialVoterCount;
+    private final Set<Integer> reconfiguredIds = new TreeSet<>();
     private final Simulation simulation;
     private final CommitHistory history;
     private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
@@ -32,17 +38,18 @@ final class TestQuorum {
         this.snapshotBytes = snapshotBytes;
         simulation = new Simulation(seed);
         history = new CommitHistory(new UUID(0, seed));
-        for (int nodeId : IntStream.rangeClosed(1, voterCount).toArray()) {
-            moveVoter(nodeId, new Endpoint("controller-" + nodeId, 9093));
-            getNode(nodeId).setStopListener(() -> voters.remove(nodeId));
-        }
+        IntStream.rangeClosed(1, voterCount).forEach(this::addMachine);
+        initialVoterCount = voterCount;
         simulation.addStepHook(LoggedErrors::failOnLoggedError);
         simulation.addStepHook(() -> voters.values().forEach(TestVoter::checkCatchUp));
     }
 
     /** Returns three running voters that have committed a few entries. */
     static TestQuorum startThreeVoters(long seed) {
-        TestQuorum quorum = new TestQuorum(seed, 3);
+        return startVoters(new TestQuorum(seed, 3));
+    }
+
+    static TestQuorum startVoters(TestQuorum quorum) {
         quorum.startStoppedVoters();
         quorum.commitEntries(5, 0);
         quorum.awaitConvergence();
@@ -69,6 +76,37 @@ final class TestQuorum {
         return voters.values();
     }
 
+    List<Integer> listNodeIds() {
+        return List.copyOf(endpoints.keySet());
+    }
+
+    /** Adds the machines {@link #ADDED_IDS}. The first three keep their configuration until {@link #listAllInConfiguration}. */
+    void prepareGrowth() {
+        ADDED_IDS.forEach(this::addMachine);
+        reconfiguredIds.addAll(ADDED_IDS);
+    }
+
+    void listAllInConfiguration(int nodeId) {
+        reconfiguredIds.add(nodeId);
+    }
+
+    void requestGrowth(int leaderId) {
+        Map<Integer, Endpoint> addedVoters = new TreeMap<>(endpoints);
+        addedVoters.keySet().retainAll(ADDED_IDS);
+        getVoter(leaderId).getLog().addVoters(addedVoters);
+    }
+
+    /** Repeats the request, as the command does, until all running voters know that five voters are committed. */
+    void completeGrowth() {
+        BooleanSupplier isComplete = () -> voters.values().stream()
+                .allMatch(voter -> voter.getLog().isCaughtUp()
+                        && voter.getLog().listVoterIds().size() == 5);
+        for (int attemptCount = 0; attemptCount < 10 && !simulation.tryRunUntil(isComplete, 500); attemptCount++) {
+            requestGrowth(awaitLeaderId());
+        }
+        simulation.runUntil(isComplete, TIMEOUT_MS);
+    }
+
     List<Integer> getOtherIds(int nodeId) {
         return endpoints.keySet().stream().filter(id -> id != nodeId).toList();
     }
@@ -81,13 +119,15 @@ final class TestQuorum {
 
     void startVoter(int nodeId, Integer... lostVoterIds) {
         NodeRuntime runtime = getNode(nodeId).start();
+        Map<Integer, Endpoint> configuredVoters = new TreeMap<>(endpoints);
+        configuredVoters.keySet().removeIf(id -> id > initialVoterCount && !reconfiguredIds.contains(nodeId));
         RaftSettings voterSettings = settings.withLostVoterIds(Set.of(lostVoterIds));
         voters.put(
                 nodeId,
                 new TestVoter(
                         history,
                         snapshotBytes,
-                        listener -> RaftMetadataLog.start(runtime, endpoints, voterSettings, listener)));
+                        listener -> RaftMetadataLog.start(runtime, configuredVoters, voterSettings, listener)));
     }
 
     void startStoppedVoters() {
@@ -132,9 +172,19 @@ final class TestQuorum {
                 TIMEOUT_MS);
     }
 
+    /** Returns the term of a running voter, or 0 until it has joined. */
+    int getTerm(int nodeId) {
+        return (int) getNode(nodeId).getMetrics().readGauge("raft_term");
+    }
+
     long sumCounter(String name) {
         return endpoints.keySet().stream()
                 .mapToLong(id -> getNode(id).getMetrics().getCount(name))
                 .sum();
+    }
+
+    private void addMachine(int nodeId) {
+        moveVoter(nodeId, new Endpoint("controller-" + nodeId, 9093));
+        getNode(nodeId).setStopListener(() -> voters.remove(nodeId));
     }
 }

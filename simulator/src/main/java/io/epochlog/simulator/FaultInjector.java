@@ -61,7 +61,7 @@ final class FaultInjector {
         network = simulation.getNetwork();
         random = simulation.getRandom();
         meanGapMs = pickElement(List.of(150, 400, 900));
-        faultyControllerId = pickElement(SimulatedCluster.CONTROLLER_IDS);
+        faultyControllerId = pickElement(cluster.getControllerIds());
         faultyBrokerId = pickElement(cluster.getBrokerIds());
         cluster.addStopListener(nodeId -> repairLater(() -> restartNode(nodeId)));
         // A sequence of several steps seldom completes among other faults, so some runs begin with one alone.
@@ -125,7 +125,7 @@ final class FaultInjector {
             case KILL -> node.kill();
             case POWER_LOSS -> node.losePower();
             case MASS_POWER_LOSS ->
-                pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), SimulatedCluster.CONTROLLER_IDS))
+                pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), cluster.getControllerIds()))
                         .forEach(id -> simulation.getNode(id).losePower());
             case CRASH_AT_FILE_OPERATION -> node.getDisk().crashAfterOperations(random.nextInt(30));
             case PAUSE -> {
@@ -142,8 +142,7 @@ final class FaultInjector {
             case ISOLATION ->
                 blockLinks(
                         nodeId,
-                        pickElement(List.of(
-                                cluster.listNodeIds(), cluster.getBrokerIds(), SimulatedCluster.CONTROLLER_IDS)),
+                        pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), cluster.getControllerIds())),
                         random.nextInt(4) > 0);
             case MESSAGE_LOSS -> loseMessages(nodeId, peerId);
             case MESSAGE_DELAY -> {
@@ -205,7 +204,7 @@ final class FaultInjector {
             return pickElement(cluster.getBrokerIds());
         }
         int activeId = cluster.findActiveControllerId();
-        return activeId >= 0 && random.nextBoolean() ? activeId : pickElement(SimulatedCluster.CONTROLLER_IDS);
+        return activeId >= 0 && random.nextBoolean() ? activeId : pickElement(cluster.getControllerIds());
     }
 
     private void restartNode(int nodeId) {

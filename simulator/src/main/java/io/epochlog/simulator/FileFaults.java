@@ -21,7 +21,7 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
 
     /** Restarts the node with a file that it reads only at a start, and that gives EIO from now on. */
     void makeRandomFileUnreadable() {
-        List<String> paths = SimulatedCluster.CONTROLLER_IDS.contains(node.getNodeId())
+        List<String> paths = cluster.getControllerIds().contains(node.getNodeId())
                 ? List.of("raft/log", "raft/snapshot")
                 : List.of("identity", "manifest.0");
         node.kill();

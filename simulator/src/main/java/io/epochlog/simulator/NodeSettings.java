@@ -13,8 +13,6 @@ import io.epochlog.storage.AdoptionSettings;
 import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** Settings of simulated nodes: production timeouts, with sizes so small that a short run passes every size limit. */
@@ -23,7 +21,8 @@ public record NodeSettings(
         ReplicationSettings replication,
         KafkaApiSettings kafkaApi,
         ControllerSettings controller,
-        RaftSettings raft) {
+        RaftSettings raft,
+        ControllerLayout layout) {
     static final long DISK_CAPACITY_BYTES = 64 << 20;
 
     static final List<String> DISK_THREAD_PREFIXES =
@@ -35,7 +34,8 @@ public record NodeSettings(
             ReplicationSettings.DEFAULTS,
             KafkaApiSettings.DEFAULTS,
             ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 5_000, 0)),
-            RaftSettings.DEFAULTS);
+            RaftSettings.DEFAULTS,
+            ControllerLayout.THREE);
 
     private static final GroupSettings GROUPS = new GroupSettings(
             1,
@@ -53,7 +53,16 @@ public record NodeSettings(
             GroupSettings.DEFAULTS.maxMemberBytes());
     private static final ScrubSettings SCRUB = new ScrubSettings(4_000);
 
-    static NodeSettings drawSettings(RandomGenerator random, StorageVariant variant) {
+    public NodeSettings(
+            StorageSettings storage,
+            ReplicationSettings replication,
+            KafkaApiSettings kafkaApi,
+            ControllerSettings controller,
+            RaftSettings raft) {
+        this(storage, replication, kafkaApi, controller, raft, ControllerLayout.THREE);
+    }
+
+    static NodeSettings drawSettings(RandomGenerator random, StorageVariant variant, ControllerLayout layout) {
         StorageSettings storage =
                 random.nextInt(4) == 0 ? StorageSettings.TINY.withCacheBytes(16 * 1024) : StorageSettings.TINY;
         ReplicationSettings defaults = ReplicationSettings.DEFAULTS;
@@ -76,20 +85,14 @@ public record NodeSettings(
                 replication,
                 KafkaApiSettings.DEFAULTS,
                 controller,
-                RaftSettings.DEFAULTS.withSnapshotIntervalEntries(random.nextInt(4, 100)));
-    }
-
-    static Map<Integer, Endpoint> listControllerEndpoints() {
-        Map<Integer, Endpoint> endpoints = new TreeMap<>();
-        SimulatedCluster.CONTROLLER_IDS.forEach(
-                nodeId -> endpoints.put(nodeId, new Endpoint("controller" + nodeId, 9093)));
-        return endpoints;
+                RaftSettings.DEFAULTS.withSnapshotIntervalEntries(random.nextInt(4, 100)),
+                layout);
     }
 
     BrokerSettings createBrokerSettings(int brokerId) {
         String host = "broker" + brokerId;
         return new BrokerSettings(
-                listControllerEndpoints(),
+                layout.listConfiguredEndpoints(brokerId),
                 new BrokerProfile(new Endpoint(host, 9092), new Endpoint(host, 9093), "", host),
                 storage,
                 SCRUB,

@@ -153,7 +153,8 @@ final class RestoreOperator {
 
     /** A forced election can leave a majority of one broker, which may then lose its disk. The command refuses a wrong guess. */
     private void startAttempt() {
-        recoveringId = SimulatedCluster.CONTROLLER_IDS.get(random.nextInt(SimulatedCluster.CONTROLLER_IDS.size()));
+        recoveringId = cluster.getControllerIds()
+                .get(random.nextInt(cluster.getControllerIds().size()));
         attempt = cluster.startRecovery(
                 recoveringId,
                 isConfirmationOverdue() && random.nextBoolean() ? Set.of(pickBrokerId()) : Set.of(),

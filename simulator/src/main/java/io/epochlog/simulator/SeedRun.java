@@ -18,6 +18,7 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,6 +40,7 @@ public final class SeedRun {
     private final ReplicaChecker checker;
     private final List<FaultKind> kinds;
     private final StorageVariant variant;
+    private final ControllerLayout layout;
     private final List<ClientActor> actors = new ArrayList<>();
     private final Set<Long> producerIds = new HashSet<>();
 
@@ -47,7 +49,9 @@ public final class SeedRun {
         random = simulation.getRandom();
         kinds = drawFaultKinds();
         variant = StorageVariant.drawVariant(seed, kinds);
-        cluster = new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant));
+        layout = ControllerLayout.drawLayout(seed, variant);
+        cluster =
+                new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant, layout));
         checker = new ReplicaChecker(cluster);
     }
 
@@ -73,12 +77,16 @@ public final class SeedRun {
         Topic topic = cluster.createTopic(
                 "events", Math.max(variant.minPartitionCount(), random.nextInt(1, 4)), drawTopicSettings());
 
-        cluster.getTimeline().recordEvent(null, "faults=" + kinds + " topic=" + topic.config() + " " + variant);
+        cluster.getTimeline()
+                .recordEvent(
+                        null,
+                        "faults=" + kinds + " topic=" + topic.config() + " " + variant + " controllers=" + layout);
         startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
         simulation.runForMs(300);
 
         FaultInjector faults = new FaultInjector(cluster, topic, kinds, checker, restoreOperator);
         actors.forEach(actor -> actor.setFaultsActive(true));
+        layout.scheduleGrowth(cluster);
         variant.runWithUpgrade(cluster, faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
         cluster.getTimeline().recordEvent(null, "faults end");
         actors.forEach(actor -> actor.setFaultsActive(false));
@@ -195,15 +203,17 @@ public final class SeedRun {
 
     private void awaitQuiescence() {
         actors.forEach(actor -> actor.setStopped(true));
-        BooleanSupplier isQuiescent =
-                () -> cluster.isHealthy() && actors.stream().allMatch(ClientActor::isDone);
+        BooleanSupplier isQuiescent = () -> cluster.isHealthy()
+                && layout.isComplete(cluster)
+                && actors.stream().allMatch(ClientActor::isDone);
         if (!pollUntil(
                 () -> isQuiescent.getAsBoolean() && checker.verifyWholeLogs() && isQuiescent.getAsBoolean(),
                 RECOVERY_TIMEOUT_MS)) {
             throw new PromiseViolation(
                     "progress",
                     null,
-                    "healthProblem=" + cluster.findHealthProblem() + " unfinished="
+                    "healthProblem=" + cluster.findHealthProblem() + " voterCount=" + cluster.countVoters()
+                            + " unfinished="
                             + actors.stream().filter(actor -> !actor.isDone()).toList());
         }
     }
@@ -281,6 +291,7 @@ public final class SeedRun {
             }
         }
         counts.put(variant.getCounterName(cluster.getImage().getFeatureVersion()), 1L);
+        counts.put("runs_with_controllers_" + layout.name().toLowerCase(Locale.ROOT), 1L);
         return counts;
     }
 }

@@ -36,11 +36,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Production brokers and controllers on a {@link Simulation}. Brokers have the IDs from 0. */
 public final class SimulatedCluster {
-    public static final List<Integer> CONTROLLER_IDS = List.of(100, 101, 102);
+    /** The controllers that every layout has. */
+    public static final List<Integer> CONTROLLER_IDS = ControllerLayout.THREE.listControllerIds();
 
     private final Simulation simulation;
     private final NodeSettings settings;
     private final Timeline timeline;
+    private final List<Integer> controllerIds;
     private final List<Integer> brokerIds = new ArrayList<>();
     private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
     private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
@@ -51,6 +53,7 @@ public final class SimulatedCluster {
     public SimulatedCluster(Simulation simulation, int brokerCount, NodeSettings settings) {
         this.simulation = simulation;
         this.settings = settings;
+        controllerIds = settings.layout().listControllerIds();
         timeline = new Timeline(simulation);
         for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
             brokerIds.add(brokerId);
@@ -77,9 +80,19 @@ public final class SimulatedCluster {
         return brokerIds;
     }
 
+    public List<Integer> getControllerIds() {
+        return controllerIds;
+    }
+
+    /** Returns the size of the active controller's quorum, or 0. */
+    public int countVoters() {
+        ControllerNode controller = controllers.get(findActiveControllerId());
+        return controller == null ? 0 : controller.listVoterIds().size();
+    }
+
     public List<Integer> listNodeIds() {
         List<Integer> nodeIds = new ArrayList<>(brokerIds);
-        nodeIds.addAll(CONTROLLER_IDS);
+        nodeIds.addAll(controllerIds);
         return nodeIds;
     }
 
@@ -119,19 +132,19 @@ public final class SimulatedCluster {
     /** Starts the node, unless it is running. */
     public void startNode(int nodeId) {
         SimulatedNode machine = simulation.getNode(nodeId);
-        if (machine.isRunning() || (recovering && CONTROLLER_IDS.contains(nodeId))) {
+        if (machine.isRunning() || (recovering && controllerIds.contains(nodeId))) {
             return;
         }
         timeline.recordEvent(null, "node " + nodeId + " starts");
         NodeRuntime runtime = machine.start();
         runtime.loop().execute(() -> {
             try {
-                if (CONTROLLER_IDS.contains(nodeId)) {
+                if (controllerIds.contains(nodeId)) {
                     controllers.put(
                             nodeId,
                             ControllerNode.start(
                                     runtime,
-                                    NodeSettings.listControllerEndpoints(),
+                                    settings.layout().listConfiguredEndpoints(nodeId),
                                     settings.controller(),
                                     settings.raft()));
                 } else {
@@ -154,7 +167,7 @@ public final class SimulatedCluster {
 
     /** Copies the disks of all controllers at one instant. */
     public Map<Integer, SimulatedDisk.Snapshot> backUpControllers() {
-        return CONTROLLER_IDS.stream()
+        return controllerIds.stream()
                 .collect(Collectors.toMap(
                         nodeId -> nodeId,
                         nodeId -> simulation.getNode(nodeId).getDisk().captureSnapshot()));
@@ -163,7 +176,7 @@ public final class SimulatedCluster {
     /** Stops all controllers and restores their disks. One that {@code backup} lacks gets an empty disk. */
     public void restoreControllers(Map<Integer, SimulatedDisk.Snapshot> backup) {
         timeline.recordEvent(null, backup.isEmpty() ? "emptying all controllers" : "restoring all controllers");
-        for (int nodeId : CONTROLLER_IDS) {
+        for (int nodeId : controllerIds) {
             SimulatedNode node = simulation.getNode(nodeId);
             node.losePower();
             if (backup.containsKey(nodeId)) {
@@ -188,19 +201,23 @@ public final class SimulatedCluster {
             int controllerId, Set<Integer> lostBrokerIds, long timeoutMs) {
         timeline.recordEvent(null, "recovering on node " + controllerId + " with lostBrokerIds=" + lostBrokerIds);
         recovering = true;
-        CONTROLLER_IDS.forEach(nodeId -> simulation.getNode(nodeId).kill());
+        controllerIds.forEach(nodeId -> simulation.getNode(nodeId).kill());
         Map<Integer, Endpoint> endpoints = new TreeMap<>();
         brokerIds.forEach(brokerId -> endpoints.put(
                 brokerId, settings.createBrokerSettings(brokerId).profile().peerEndpoint()));
         ClusterRecovery.Options options = new ClusterRecovery.Options(
-                NodeSettings.listControllerEndpoints(), settings.raft(), endpoints, lostBrokerIds, timeoutMs);
+                settings.layout().listConfiguredEndpoints(controllerId),
+                settings.raft(),
+                endpoints,
+                lostBrokerIds,
+                timeoutMs);
         return ClusterRecovery.recoverMetadata(simulation.getNode(controllerId).start(), options);
     }
 
     public void endRecovery() {
-        CONTROLLER_IDS.forEach(nodeId -> simulation.getNode(nodeId).kill());
+        controllerIds.forEach(nodeId -> simulation.getNode(nodeId).kill());
         recovering = false;
-        CONTROLLER_IDS.forEach(this::startNode);
+        controllerIds.forEach(this::startNode);
     }
 
     /** Flips a bit of the node's disk. If the node later refuses to start, its disk is replaced by an empty one. */

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +84,7 @@ public final class ControllerClient implements ControllerChannel {
             ControllerClientSettings settings,
             BrokerDiskStatus diskStatus) {
         this.runtime = runtime;
-        this.controllers = new TreeMap<>(controllers);
+
         this.profile = profile;
         this.settings = settings;
         this.diskStatus = diskStatus;
@@ -97,6 +96,7 @@ public final class ControllerClient implements ControllerChannel {
         electionWaiters = new ElectionWaiters(runtime.loop(), this::getImage);
         requests = new PendingRequests(runtime.loop(), this::describeDelay);
         links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
+        this.controllers = links.getEndpoints();
         store = new MetadataStore(runtime, links::sendChangedReport);
         replica = new MetadataReplica(store, this::publishUpdate);
         lastWarningMs = runtime.loop().getMonotonicMs();

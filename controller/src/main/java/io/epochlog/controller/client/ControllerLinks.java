@@ -12,10 +12,12 @@ import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ final class ControllerLinks {
     private final long timeoutTicks;
     private final Listener listener;
     private final List<Link> links = new ArrayList<>();
+    private final Set<Integer> configuredIds;
+    private final Map<Integer, Endpoint> endpoints;
     private @Nullable Link activeLink;
     private ControllerMessage.Status activeStatus = ControllerMessage.Status.STANDBY;
     private long tickCount;
@@ -43,7 +47,14 @@ final class ControllerLinks {
         this.timeoutTicks =
                 Math.max(2 * TICKS_PER_PING, settings.controllerTimeoutMs() / settings.heartbeatIntervalMs());
         this.listener = listener;
-        new TreeMap<>(controllers).forEach((controllerId, endpoint) -> links.add(new Link(controllerId, endpoint)));
+        configuredIds = Set.copyOf(controllers.keySet());
+        endpoints = new TreeMap<>(controllers);
+        endpoints.keySet().forEach(controllerId -> links.add(new Link(controllerId)));
+    }
+
+    /** Returns a view, ordered by ID, of the configured controllers and of those that they have named. */
+    Map<Integer, Endpoint> getEndpoints() {
+        return Collections.unmodifiableMap(endpoints);
     }
 
     /** Returns why the leader of the controllers does not act, or null if none has given a reason. */
@@ -104,6 +115,12 @@ final class ControllerLinks {
         sendChangedReport();
     }
 
+    private void addController(int controllerId, Endpoint endpoint) {
+        if (!configuredIds.contains(controllerId) && endpoints.put(controllerId, endpoint) == null) {
+            links.add(new Link(controllerId));
+        }
+    }
+
     private void selectActiveLink() {
         Link selected = links.stream()
                 .filter(link -> link.status.activationIndex() > 0)
@@ -131,20 +148,20 @@ final class ControllerLinks {
 
     private final class Link implements PeerListener {
         private final int controllerId;
-        private final Endpoint endpoint;
+
         private @Nullable PeerConnection connection;
         private ControllerMessage.Status status = ControllerMessage.Status.STANDBY;
         private MetadataReport sentReport = MetadataReport.EMPTY;
         private long silentTicks;
 
-        Link(int controllerId, Endpoint endpoint) {
+        Link(int controllerId) {
             this.controllerId = controllerId;
-            this.endpoint = endpoint;
         }
 
         void sendPing() {
             if (connection == null) {
-                connection = network.connect(controllerId, endpoint, PeerService.CONTROL, this);
+                connection = network.connect(
+                        controllerId, Objects.requireNonNull(endpoints.get(controllerId)), PeerService.CONTROL, this);
                 silentTicks = 0;
             }
             sentReport = listener.createReport();
@@ -163,6 +180,8 @@ final class ControllerLinks {
             if (message instanceof ControllerMessage.Status newStatus) {
                 status = newStatus;
                 selectActiveLink();
+            } else if (message instanceof ControllerMessage.Controllers controllers) {
+                controllers.endpoints().forEach(ControllerLinks.this::addController);
             } else if (Generations.extractFromIndex(status.activationIndex()) >= listener.getMinimumGeneration()) {
                 listener.handleMessage(message);
             }

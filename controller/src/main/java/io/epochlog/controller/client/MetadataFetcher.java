@@ -17,9 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +29,9 @@ final class MetadataFetcher implements PeerListener {
     private static final int MAX_TIMEOUT_DOUBLINGS = 6;
 
     private final NodeRuntime runtime;
-    private final NavigableMap<Integer, Endpoint> controllers;
+    /** A view that gains the controllers that are added to the quorum. */
+    private final Map<Integer, Endpoint> controllers;
+
     private final long timeoutTicks;
     private final MetadataReplica replica;
     private final UUID clusterId;
@@ -52,7 +52,7 @@ final class MetadataFetcher implements PeerListener {
             MetadataReplica replica,
             UUID clusterId) {
         this.runtime = runtime;
-        this.controllers = new TreeMap<>(controllers);
+        this.controllers = controllers;
         this.timeoutTicks = Math.max(1, settings.sourceTimeoutMs() / settings.heartbeatIntervalMs());
         this.replica = replica;
         this.clusterId = clusterId;

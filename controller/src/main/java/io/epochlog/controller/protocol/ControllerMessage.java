@@ -6,8 +6,10 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.runtime.network.Endpoint;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,11 @@ public sealed interface ControllerMessage {
     @WireTag(7)
     record SnapshotChunk(long imageIndex, int chunkIndex, int chunkCount, ByteBuffer records)
             implements ControllerMessage {}
+
+    /** Names the controllers of a quorum of five, which the broker's configuration may predate. */
+    @WireTag(160)
+    @Since(2)
+    record Controllers(Map<Integer, Endpoint> endpoints) implements ControllerMessage {}
 
     /** Sent on a new connection to a broker's peer endpoint, to learn which process listens there. */
     @WireTag(8)

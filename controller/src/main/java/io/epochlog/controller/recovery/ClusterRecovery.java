@@ -176,7 +176,7 @@ public final class ClusterRecovery {
     private void installImage(int generation, int sourceNodeId, MetadataImage image) {
         try {
             log.installSnapshot(
-                    Generations.getFirstEpoch(generation),
+                    generation,
                     Generations.getFirstIndex(generation),
                     RecoverySnapshot.encodeSnapshot(image, generation, options.lostBrokerIds()));
         } catch (IOException e) {

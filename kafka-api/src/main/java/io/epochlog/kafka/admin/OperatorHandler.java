@@ -95,6 +95,8 @@ public final class OperatorHandler implements RequestDecoder {
                 callback.accept(new OperatorResponse.WritablePartitions(context.store().listPartitions().stream()
                         .filter(this::isWritable)
                         .toList()));
+            case OperatorRequest.AddControllers add ->
+                forwardRequest(new ControllerRequest.AddControllers(add.endpoints()), sender, callback);
             case OperatorRequest.FinalizeUpgrade _ ->
                 forwardRequest(new ControllerRequest.FinalizeUpgrade(), sender, callback);
         }

@@ -3,7 +3,9 @@ package io.epochlog.kafka.operator;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
+import java.util.Map;
 
 /** A request of the {@link OperatorProtocol}. Any of them can be answered with {@link OperatorResponse.Failure}. */
 public sealed interface OperatorRequest {
@@ -63,6 +65,10 @@ public sealed interface OperatorRequest {
     /** Answered with {@code Success} once the cluster has the latest feature version. */
     @WireTag(50)
     record FinalizeUpgrade() implements OperatorRequest {}
+
+    /** Answered with {@code Success} once the active controller has begun to add the controllers at {@code endpoints}. */
+    @WireTag(160)
+    record AddControllers(Map<Integer, Endpoint> endpoints) implements OperatorRequest {}
 
     /** Answered with {@code Success} once no replica is moving off the broker. */
     @WireTag(51)

@@ -7,6 +7,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -124,6 +125,11 @@ public sealed interface ControllerRequest {
     @WireTag(50)
     @Since(2)
     record FinalizeUpgrade() implements ControllerRequest {}
+
+    /** Begins to grow the quorum by the two controllers at {@code endpoints}. {@link DescribeControllers} shows the result. */
+    @WireTag(160)
+    @Since(2)
+    record AddControllers(Map<Integer, Endpoint> endpoints) implements ControllerRequest {}
 
     /** Ends a {@link Decommission}. The broker keeps every replica that has not left it yet. */
     @WireTag(51)

@@ -171,8 +171,8 @@ public final class NodeConfig {
 
     private void checkRole() {
         int controllerCount = getValue(Catalog.CONTROLLERS).size();
-        if (controllerCount != 1 && controllerCount != 3) {
-            throw new OperatorException("controllers lists " + controllerCount + " nodes; expected 1 or 3");
+        if (controllerCount != 1 && controllerCount != 3 && controllerCount != 5) {
+            throw new OperatorException("controllers lists " + controllerCount + " nodes; expected 1, 3 or 5");
         }
         if (isBroker() == getValue(Catalog.CONTROLLERS).containsKey(getNodeId())) {
             throw new OperatorException("node.id=%d with node.role=%s must %sbe listed in controllers"

@@ -17,17 +17,8 @@ import java.util.function.Consumer;
 
 /** Deliberately incorrect code that patched production classes call. */
 public final class MutantCode {
-    private static volatile String enabledMutationName = "";
 
     private MutantCode() {}
-
-    public static void enableMutation(String mutationName) {
-        enabledMutationName = mutationName;
-    }
-
-    public static boolean isEnabled(String mutationName) {
-        return enabledMutationName.equals(mutationName);
-    }
 
     /** Identifies an ISR member by its broker ID alone. */
     public static List<BrokerIncarnation> listCandidatesByBrokerId(MetadataImage image, PartitionState partition) {

@@ -1,6 +1,7 @@
 package io.epochlog.simulator.mutation;
 
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.testkit.mutation.Patch;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.util.List;

@@ -3,12 +3,15 @@ package io.epochlog.simulator.mutation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.simulator.SeedRun;
+import io.epochlog.testkit.mutation.MutantLoader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -22,12 +25,14 @@ final class MutationTest {
     /** Over six times the mean for the rarest detection, so that a change of the schedules seldom fails the test. */
     private static final int SEED_BUDGET = 1_000;
 
-    private static final MutantLoader MUTANTS = new MutantLoader();
+    private static final MutantLoader MUTANTS = new MutantLoader(
+            MutantCode.class,
+            Arrays.stream(Mutation.values()).collect(Collectors.toMap(Enum::name, mutation -> mutation.patches)));
 
     @ParameterizedTest
     @EnumSource(Mutation.class)
     void promiseCheckerDetectsMutation(Mutation mutation) throws ReflectiveOperationException {
-        MUTANTS.enableMutation(mutation);
+        MUTANTS.enableMutation(mutation.name());
         int seedBudget = MEASURED_SEED_COUNT > 0 ? MEASURED_SEED_COUNT : SEED_BUDGET;
         int chunkSize = Runtime.getRuntime().availableProcessors();
         List<Detection> detections = new ArrayList<>();
@@ -60,8 +65,20 @@ final class MutationTest {
                 .isNull();
     }
 
+    /** Runs {@code seed} on the mutant, and returns its failure, or null. */
+    private static @Nullable String findFailure(long seed) {
+        try {
+            Object result = MUTANTS.loadClass(SeedRun.class.getName())
+                    .getMethod("runSeed", long.class)
+                    .invoke(null, seed);
+            return (String) result.getClass().getMethod("failure").invoke(result);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the mutant cannot run seed=" + seed, e);
+        }
+    }
+
     private static Optional<Detection> findDetection(int seed) {
-        return Optional.ofNullable(MUTANTS.findFailure(seed)).map(failure -> {
+        return Optional.ofNullable(findFailure(seed)).map(failure -> {
             String message = failure.lines().findFirst().orElseThrow();
             String check = message.split("[ :]", -1)[0];
             return new Detection(

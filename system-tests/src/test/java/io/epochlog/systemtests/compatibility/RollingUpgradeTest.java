@@ -61,6 +61,12 @@ class RollingUpgradeTest {
             control.runCommand("cluster", "finalize-upgrade").assertFailure("[2]");
             restartNodes(load, Release.CURRENT, List.of(2));
 
+            control.runCommand(
+                            "cluster",
+                            "add-controllers",
+                            "--data-directory",
+                            cluster.getDirectory().root().toString())
+                    .assertFailure("finalize-upgrade");
             load.assertFailover(
                     "finalize-upgrade",
                     () -> control.runCommand("cluster", "finalize-upgrade").assertSuccess());
@@ -72,6 +78,13 @@ class RollingUpgradeTest {
                         .hasMessageContainingAll("broker 0 exited during its start", "manifest.0");
                 program.selectRelease(Release.CURRENT);
                 restartNode(0);
+            });
+            load.assertFailover("refused rollback of a controller", () -> {
+                program.selectRelease(Release.PREVIOUS);
+                assertThatThrownBy(() -> restartNode(1000))
+                        .hasMessageContainingAll("controller 1000 exited during its start", "formatVersion=2");
+                program.selectRelease(Release.CURRENT);
+                restartNode(1000);
             });
             cluster.killCluster();
             cluster.startCluster();

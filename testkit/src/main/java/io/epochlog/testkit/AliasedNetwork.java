@@ -1,5 +1,6 @@
-package io.epochlog.controller;
+package io.epochlog.testkit;
 
+import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
@@ -9,11 +10,24 @@ import java.nio.ByteBuffer;
 import java.util.function.Function;
 
 /**
- * Lets two simulated machines use one broker ID: machine {@code id + DUPLICATE_OFFSET} appears as {@code id}, and
+ * Lets two simulated machines use one node ID: machine {@code id + DUPLICATE_OFFSET} appears as {@code id}, and
  * connections are routed by the endpoint's port, which is the machine's ID.
  */
-record AliasedNetwork(PeerNetwork delegate) implements PeerNetwork {
-    static final int DUPLICATE_OFFSET = 10_000;
+public record AliasedNetwork(PeerNetwork delegate) implements PeerNetwork {
+    public static final int DUPLICATE_OFFSET = 10_000;
+
+    /** Starts a process on {@code node} that uses this network. */
+    public static NodeRuntime startRuntime(SimulatedNode node) {
+        NodeRuntime runtime = node.start();
+        return new NodeRuntime(
+                node.getNodeId() % DUPLICATE_OFFSET,
+                runtime.loop(),
+                runtime.threads(),
+                runtime.disk(),
+                new AliasedNetwork(runtime.network()),
+                runtime.random(),
+                runtime.metrics());
+    }
 
     @Override
     public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {

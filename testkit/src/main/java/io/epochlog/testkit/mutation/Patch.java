@@ -1,4 +1,4 @@
-package io.epochlog.simulator.mutation;
+package io.epochlog.testkit.mutation;
 
 import io.epochlog.runtime.Invariants;
 import java.lang.classfile.ClassFile;
@@ -15,44 +15,51 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /** Replaces each call of {@code calleeName} in the methods named {@code methodName} of one production class. */
-record Patch(
+public record Patch(
         String className,
         String methodName,
         String calleeName,
         BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+    /** The class whose static methods the patches call. */
+    static final ScopedValue<Class<?>> MUTANT_CODE = ScopedValue.newInstance();
+
     /** Parses a call site such as {@code "replication.Leader#review -> failOverdue"}. */
-    static Patch replaceCall(String callSite, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+    public static Patch replaceCall(String callSite, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
         String[] parts = callSite.split("#| -> ", -1);
         return new Patch("io.epochlog." + parts[0], parts[1], parts[2], replacement);
     }
 
     /** Calls another method of the same receiver, with the same signature. */
-    static Patch renameCall(String callSite, String newCalleeName) {
+    public static Patch renameCall(String callSite, String newCalleeName) {
         return replaceCall(
                 callSite,
                 (code, call) -> code.invoke(
                         call.opcode(), call.owner().asSymbol(), newCalleeName, call.typeSymbol(), call.isInterface()));
     }
 
-    /** Passes the receiver and the arguments to a method of {@link MutantCode} instead. */
-    static Patch redirectCall(String callSite, String mutantMethodName) {
+    /** Passes the receiver and the arguments to a method of the mutant code instead. */
+    public static Patch redirectCall(String callSite, String mutantMethodName) {
         return replaceCall(callSite, (code, _) -> invokeMutantCode(code, mutantMethodName));
     }
 
     /** Keeps the call, but replaces its boolean result. */
-    static Patch overrideResult(String callSite, boolean result) {
+    public static Patch overrideResult(String callSite, boolean result) {
         return replaceCall(callSite, (code, call) -> code.with(call).pop().loadConstant(result ? 1 : 0));
     }
 
-    static void invokeMutantCode(CodeBuilder code, String mutantMethodName) {
-        Method method = Arrays.stream(MutantCode.class.getMethods())
-                .filter(candidate -> candidate.getName().equals(mutantMethodName))
+    public static void invokeMutantCode(CodeBuilder code, String mutantMethodName) {
+        invokeStatic(code, MUTANT_CODE.get(), mutantMethodName);
+    }
+
+    private static void invokeStatic(CodeBuilder code, Class<?> owner, String name) {
+        Method method = Arrays.stream(owner.getMethods())
+                .filter(candidate -> candidate.getName().equals(name))
                 .findFirst()
                 .orElseThrow();
         MethodTypeDesc type = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                 .describeConstable()
                 .orElseThrow();
-        code.invokestatic(ClassDesc.of(MutantCode.class.getName()), mutantMethodName, type);
+        code.invokestatic(ClassDesc.of(owner.getName()), name, type);
     }
 
     /** Makes the replacement conditional on the mutation being enabled. Fails if the call site no longer exists, so that a refactoring cannot silently disable a mutation. */
@@ -69,7 +76,7 @@ record Patch(
                                     && call.name().equalsString(calleeName)) {
                                 matchCount.incrementAndGet();
                                 code.loadConstant(mutationName);
-                                invokeMutantCode(code, "isEnabled");
+                                invokeStatic(code, MutationSwitch.class, "isEnabled");
                                 code.ifThenElse(
                                         mutant -> replacement.accept(mutant, call), original -> original.with(call));
                             } else {

@@ -1,46 +1,30 @@
-package io.epochlog.simulator.mutation;
+package io.epochlog.testkit.mutation;
 
-import io.epochlog.simulator.SeedRun;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a separate copy of all epochlog classes, with every mutation patched in and one enabled at a time. One copy for
  * all mutations is compiled by the JIT only once. Libraries come from the parent.
  */
-final class MutantLoader extends ClassLoader {
+public final class MutantLoader extends ClassLoader {
     private final Map<String, byte[]> patchedClasses = new HashMap<>();
 
-    MutantLoader() {
-        super("mutants", MutantLoader.class.getClassLoader());
-        for (Mutation mutation : Mutation.values()) {
-            mutation.patches.forEach(patch -> patchedClasses.put(
-                    patch.className(), patch.transformClass(readClass(patch.className()), mutation.name())));
-        }
+    /** The patches can call the public static methods of {@code mutantCode}. */
+    public MutantLoader(Class<?> mutantCode, Map<String, List<Patch>> patchesByMutationName) {
+        super("mutants", mutantCode.getClassLoader());
+        ScopedValue.where(Patch.MUTANT_CODE, mutantCode).run(() -> patchesByMutationName.forEach(this::applyPatches));
     }
 
-    void enableMutation(Mutation mutation) throws ReflectiveOperationException {
-        loadClass(MutantCode.class.getName())
+    public void enableMutation(String mutationName) throws ReflectiveOperationException {
+        loadClass(MutationSwitch.class.getName())
                 .getMethod("enableMutation", String.class)
-                .invoke(null, mutation.name());
-    }
-
-    /** Runs {@code seed} on the mutant, and returns its failure, or null. */
-    @Nullable
-    String findFailure(long seed) {
-        try {
-            Object result = loadClass(SeedRun.class.getName())
-                    .getMethod("runSeed", long.class)
-                    .invoke(null, seed);
-            return (String) result.getClass().getMethod("failure").invoke(result);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("the mutant cannot run seed=" + seed, e);
-        }
+                .invoke(null, mutationName);
     }
 
     @Override
@@ -56,6 +40,11 @@ final class MutantLoader extends ClassLoader {
             byte[] classBytes = readClass(name);
             return defineClass(name, classBytes, 0, classBytes.length);
         }
+    }
+
+    private void applyPatches(String mutationName, List<Patch> patches) {
+        patches.forEach(patch -> patchedClasses.put(
+                patch.className(), patch.transformClass(readClass(patch.className()), mutationName)));
     }
 
     private byte[] readClass(String name) {

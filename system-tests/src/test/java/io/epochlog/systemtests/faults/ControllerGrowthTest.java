@@ -1,0 +1,86 @@
+package io.epochlog.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.NodeSpec;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A power cut that one controller does not survive, before and after the quorum grows from three to five. */
+@Tag("long")
+@Tag("timed")
+class ControllerGrowthTest {
+    private static final int DEAD_CONTROLLER_ID = 1000;
+    private static final int DEAD_BROKER_ID = 0;
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final ClusterControl control = new ClusterControl(fixture);
+
+    @Test
+    void namesDeadControllerThatTwoOthersWaitFor() {
+        fixture.allowStoppedNodes();
+        restartAllExcept(Set.of(DEAD_CONTROLLER_ID));
+        assertThat(control.runCommand("cluster", "health").assertExitCode(4).output())
+                .contains("waits for controller 1000 at", "connection refused", "controller.lost.voters=1000");
+
+        fixture.getCluster().wipeDisk(DEAD_CONTROLLER_ID);
+        fixture.getCluster().startNode(DEAD_CONTROLLER_ID);
+        control.runCommand("cluster", "health", "--wait").assertSuccess();
+    }
+
+    @Test
+    void growsUnderLoadAndThenRestartsWithoutOneController() throws Exception {
+        LocalCluster cluster = fixture.getCluster();
+        try (VerifiedLoad load = new VerifiedLoad(fixture)) {
+            control.runCommand(
+                            "cluster",
+                            "add-controllers",
+                            "--controllers",
+                            "1@127.0.0.1:%1$d,1004@127.0.0.1:%1$d"
+                                    .formatted(cluster.getNode(1).peerPort()))
+                    .assertFailure("nodeId=1 belongs to a broker");
+            load.assertFailover(
+                    "add-controllers",
+                    () -> assertThat(control.runCommand(
+                                            "cluster",
+                                            "add-controllers",
+                                            "--data-directory",
+                                            cluster.getDirectory().root().toString())
+                                    .assertSuccess()
+                                    .output())
+                            .contains("[1000, 1001, 1002, 1003, 1004]"));
+
+            // The running brokers were configured with the first three controllers only.
+            load.assertFailover(
+                    "SIGKILL of two of the first controllers and a broker",
+                    () -> control.killTogether(List.of(1001, 1002, 1)));
+            cluster.startCluster();
+            control.waitForPreferredLeaders(load.getTopic());
+            cluster.waitUntilHealthy();
+
+            load.assertRecovery(
+                    "restart without one controller and one broker",
+                    () -> restartAllExcept(Set.of(DEAD_CONTROLLER_ID, DEAD_BROKER_ID)));
+            load.assertFailover("replacement of the dead controller", () -> {
+                cluster.wipeDisk(DEAD_CONTROLLER_ID);
+                cluster.startCluster();
+            });
+            load.verifyHistory();
+        }
+    }
+
+    private void restartAllExcept(Set<Integer> deadIds) {
+        List<Integer> nodeIds = fixture.getCluster().getSpec().listNodes().stream()
+                .map(NodeSpec::id)
+                .toList();
+        control.killTogether(nodeIds);
+        nodeIds.stream().filter(id -> !deadIds.contains(id)).parallel().forEach(fixture.getCluster()::startNode);
+    }
+}
