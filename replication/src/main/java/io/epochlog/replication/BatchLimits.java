@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
 import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
@@ -13,12 +14,17 @@ import org.jspecify.annotations.Nullable;
 record BatchLimits(int maxBatchBytes, long maxTimestampAheadMs) {
     static final BatchLimits NONE = new BatchLimits(Integer.MAX_VALUE, Long.MAX_VALUE);
 
+    /** Shared by most leaders, so that it stays in the CPU cache. */
+    private static final BatchLimits DEFAULTS = new BatchLimits(TopicConfig.DEFAULTS);
+
+    private BatchLimits(TopicConfig config) {
+        this(config.getMaxMessageBytes(), config.getMaxTimestampAheadMs());
+    }
+
     /** The group coordinator builds the batches of the internal topic itself. */
     static BatchLimits createFor(Topic topic) {
-        return topic.isInternal()
-                ? NONE
-                : new BatchLimits(
-                        topic.config().getMaxMessageBytes(), topic.config().getMaxTimestampAheadMs());
+        BatchLimits limits = topic.isInternal() ? NONE : new BatchLimits(topic.config());
+        return limits.equals(DEFAULTS) ? DEFAULTS : limits;
     }
 
     long getMaxTimestampMs(long nowMs) {

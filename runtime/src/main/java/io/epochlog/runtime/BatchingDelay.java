@@ -13,6 +13,9 @@ public final class BatchingDelay {
 
     private static final int POLL_INTERVALS_PER_DELAY = 24;
 
+    /** A commit costs a broker about 0.5 ms of CPU time whatever its size, as much as a dozen Fetch responses. */
+    private static final int POLL_INTERVALS_PER_COMMIT = 4;
+
     /** Intervals are multiples of this, so that timers which are aligned to them keep sharing their wake-ups. */
     private static final long INTERVAL_STEP_NANOS = 250_000;
 
@@ -30,9 +33,9 @@ public final class BatchingDelay {
         return getFetchDelayMs() / 2;
     }
 
-    /** Returns the period of WAL writes and of sends to followers: two poll intervals. With 0, they start at once. */
+    /** Returns the period of WAL writes and of sends to followers. With 0, they start at once. */
     public long getCommitIntervalNanos() {
-        return 2 * getPollIntervalNanos();
+        return POLL_INTERVALS_PER_COMMIT * getPollIntervalNanos();
     }
 
     /** Returns the commit interval, but at most twice {@code configuredNanos}, as the keys that configure it specify. */

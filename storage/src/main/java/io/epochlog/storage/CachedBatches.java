@@ -256,7 +256,7 @@ final class CachedBatches {
     }
 
     void releaseUnusedCapacity() {
-        if (count * 2L + MIN_CAPACITY < capacity) {
+        if (count * 3L + MIN_CAPACITY < capacity) {
             reallocateFields();
         }
     }

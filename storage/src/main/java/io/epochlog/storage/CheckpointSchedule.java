@@ -9,11 +9,11 @@ import java.util.function.DoubleSupplier;
  * that indexes small batches. Confined to the state thread.
  */
 final class CheckpointSchedule {
-    /** A batch takes 56 to 84 bytes of heap, so the index stays below a tenth of the cache's size. */
+    /** A batch takes 56 bytes of heap plus spare capacity, so the index takes about a tenth of the cache's size. */
     private static final int BATCH_CHARGE_BYTES = 1024;
 
     /** A checkpoint is due to end when appends have taken this part of the room that the cache had at its start. */
-    private static final double PACED_ROOM_SHARE = 0.7;
+    private static final double PACED_ROOM_SHARE = 0.78;
 
     private static final int CHUNKS_PER_LOG = 2;
     private static final long MIN_INTERVAL_BYTES = 64 << 20;
@@ -131,7 +131,7 @@ final class CheckpointSchedule {
                 : getUncheckpointedBytes() / capturedBatchCount * maxBatchCount;
         startLoadBytes = getLoadBytes();
         long startMs = context.loop().getMonotonicMs();
-        double pacedBytes = Math.min(startLoadBytes / 2.0, (settings.cacheBytes() - startLoadBytes) * PACED_ROOM_SHARE);
+        double pacedBytes = Math.min(startLoadBytes, settings.cacheBytes() - startLoadBytes) * PACED_ROOM_SHARE;
         double durationMs = logCount * IDLE_MS_PER_LOG + startLoadBytes / IDLE_BYTES_PER_MS;
         return () -> pacedBytes < 1
                 ? 1

@@ -43,7 +43,7 @@ public record StorageSettings(
     static final int MAX_CHUNK_BYTES = 16 * MIB;
 
     public static final StorageSettings DEFAULTS = new StorageSettings(
-            384L * MIB,
+            480L * MIB,
             2 * MIB,
             272L * MIB,
             5_000,
