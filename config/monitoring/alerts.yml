@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $value }} partitions have a replica that is not in sync.'
+      - alert: EpochlogBrokerSlow
+        expr: max by (job) (epochlog_controller_slow_brokers) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} brokers are much slower than their peers, and have left their in-sync sets.'
       - alert: EpochlogReplicaStopped
         expr: epochlog_stopped_replicas > 0
         labels: {severity: critical}

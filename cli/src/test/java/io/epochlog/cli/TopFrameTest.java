@@ -87,6 +87,7 @@ class TopFrameTest {
                         new ClusterMetadata(List.of(new Node(0, "host", 1), new Node(1, "host", 2)), topics),
                         List.of(),
                         Set.of()),
+                List.of(),
                 new ControllerHealth(1000, List.of(1000), List.of(), List.of(), null));
         return new TopSample(TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, endOffsets);
     }

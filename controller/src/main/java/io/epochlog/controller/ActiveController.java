@@ -40,6 +40,7 @@ final class ActiveController {
     private final WriteQueue queue;
     private final FailureDetector detector;
     private final BrokerMembership membership;
+    private final SlowBrokerPolicy slowBrokers;
     private final RecoveryElections recoveries;
     private final Reassignments reassignments;
     private final ProposalHandler proposals;
@@ -52,6 +53,7 @@ final class ActiveController {
     private final Runnable maintenanceTrigger;
     private final Runnable balanceTrigger;
     private final Runnable drainTrigger;
+    private final Runnable slowBrokerTrigger;
     private final Runnable reassignmentTrigger;
     private long nextMaintenanceMs;
     private long nextBalanceMs;
@@ -82,6 +84,8 @@ final class ActiveController {
         upgrade = new FeatureUpgrade(log);
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
+        slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs);
+        slowBrokerTrigger = queue.createTrigger(slowBrokers::runRound);
         barrierTrigger = queue.createTrigger(barriers::runRound);
         maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
         balanceTrigger = queue.createTrigger(balancer::runRound);
@@ -132,6 +136,10 @@ final class ActiveController {
         return balancer;
     }
 
+    SlowBrokerPolicy getSlowBrokers() {
+        return slowBrokers;
+    }
+
     ProposalHandler getProposalHandler() {
         return proposals;
     }
@@ -153,11 +161,13 @@ final class ActiveController {
         if (nowMs >= nextMaintenanceMs) {
             nextMaintenanceMs = nowMs + settings.walPositionIntervalMs();
             maintenanceTrigger.run();
+            proposals.logIsrChanges();
             recoveries.pruneReports(committedState.get());
         }
         if (nowMs >= nextBalanceMs) {
             nextBalanceMs = nowMs + settings.leaderBalance().intervalMs();
             balanceTrigger.run();
+            slowBrokerTrigger.run();
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Moves leadership away from draining brokers in a few rounds. A partition is unavailable for as long as its whole round
+ * Moves leadership away from draining and slow brokers in a few rounds. A partition is unavailable for as long as its whole round
  * takes, which is proportional to the round's size. Confined to the state thread.
  */
 final class BrokerDrainer {
@@ -30,7 +30,7 @@ final class BrokerDrainer {
 
     void runRound(WriteBatch batch) {
         List<BrokerIncarnation> brokers = batch.getImage().getBrokers().stream()
-                .filter(broker -> broker.live() && broker.draining())
+                .filter(broker -> broker.live() && !broker.acceptsLeadership())
                 .map(BrokerState::identity)
                 .toList();
         drains.keySet().retainAll(brokers);

@@ -105,8 +105,7 @@ final class BrokerMembership {
                     .partitions()
                     .size();
             recordWalPosition(batch, broker);
-            batch.changeImage(new MetadataRecord.PutBroker(
-                    new BrokerState(broker.identity(), broker.profile(), !broker.live(), broker.draining())));
+            batch.changeImage(new MetadataRecord.PutBroker(broker.withLive(!broker.live())));
             BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
             if (evidence.declaredLost()) {
                 batch.addRecord(new ControllerRecord.PutEvidence(brokerId, evidence.withDeclaredLost(false)));
@@ -178,8 +177,7 @@ final class BrokerMembership {
         if (!draining) {
             setDecommissioning(batch, brokerId, false);
         }
-        batch.changeImage(new MetadataRecord.PutBroker(
-                new BrokerState(broker.identity(), broker.profile(), broker.live(), draining)));
+        batch.changeImage(new MetadataRecord.PutBroker(broker.withDraining(draining)));
     }
 
     void setDecommissioning(WriteBatch batch, int brokerId, boolean decommissioning) {

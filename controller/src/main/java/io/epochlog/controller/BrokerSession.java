@@ -5,6 +5,7 @@ import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.PeerConnection;
@@ -61,6 +62,7 @@ final class BrokerSession {
                     controller.getBalancer().recordSaturation(identity);
                 }
             }
+            case BrokerMessage.ReportFollowers(FollowerReport report) -> handleFollowerReport(report);
             default -> throw new MalformedDataException("unexpected message on the CONTROL service");
         }
     }
@@ -154,6 +156,12 @@ final class BrokerSession {
             pushDeltas();
         }
         sendMessage(new ControllerMessage.HeartbeatAck(heartbeat.sentMs(), image.getIndex()));
+    }
+
+    private void handleFollowerReport(FollowerReport report) {
+        if (identity != null) {
+            controller.getSlowBrokers().recordReport(identity, report);
+        }
     }
 
     /** {@code message} is an encoded {@link BrokerMessage.Propose}. */

@@ -13,6 +13,7 @@ final class ControllerMetrics {
     final Metrics.Counter brokerFailures;
     final Metrics.Counter brokerRevivals;
     final Metrics.Counter brokerStops;
+    final Metrics.Counter brokerDemotions;
     final Metrics.Counter diskLosses;
     final Metrics.Counter reassignments;
     final Metrics.Counter rejectedProposals;
@@ -24,6 +25,7 @@ final class ControllerMetrics {
         brokerStops = metrics.createCounter("controller_broker_stops_total", "Brokers that announced their stop.");
         brokerRevivals = metrics.createCounter(
                 "controller_broker_revivals_total", "Failed brokers that returned in the same incarnation.");
+        brokerDemotions = metrics.createCounter("controller_broker_demotions_total", "Brokers marked as slow.");
         diskLosses = metrics.createCounter(
                 "controller_disk_losses_total", "Registrations with an empty, damaged or old disk.");
         reassignments = metrics.createCounter("controller_reassignments_total", "Completed reassignments.");

@@ -126,6 +126,12 @@ public final class ControllerNode {
                 "Live brokers.",
                 () -> getImage().getBrokers().stream().filter(BrokerState::live).count());
         metrics.registerGauge(
+                "controller_slow_brokers",
+                "Live brokers that are much slower than their peers.",
+                () -> getImage().getBrokers().stream()
+                        .filter(broker -> broker.live() && broker.slow())
+                        .count());
+        metrics.registerGauge(
                 "controller_offline_partitions",
                 "Partitions without a leader.",
                 () -> state.getPartitionIndex().leaderless().size());

@@ -66,13 +66,13 @@ final class LeaderElections {
         }
     }
 
-    /** Replaces a draining leader with a healthy member that keeps the partition, and returns whether there was one. */
+    /** Replaces a draining or slow leader with a healthy member that keeps the partition, and returns whether there was one. */
     boolean drainLeadership(WriteBatch batch, PartitionId partitionId) {
         List<Integer> finalReplicas = batch.getPartition(partitionId).getFinalReplicas();
         return moveLeadership(
                 batch,
                 partitionId,
-                brokerId -> !batch.getBroker(brokerId).draining()
+                brokerId -> batch.getBroker(brokerId).acceptsLeadership()
                         && !isSuspect.test(brokerId)
                         && finalReplicas.contains(brokerId));
     }
@@ -99,6 +99,7 @@ final class LeaderElections {
         Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(isSuspect::test)
                 .thenComparing(isDiskFull::test)
                 .thenComparing(brokerId -> batch.getBroker(brokerId).draining())
+                .thenComparing(brokerId -> batch.getBroker(brokerId).slow())
                 .thenComparing(brokerId -> !brokerId.equals(replicas.getFirst()))
                 .thenComparingInt(batch::getElectionCount)
                 .thenComparingInt(replicas::indexOf);

@@ -21,6 +21,7 @@ final class ProposalHandler {
     private final FailureDetector detector;
     private final Reassignments reassignments;
     private final ControllerMetrics metrics;
+    private final IsrChangeLog isrChanges = new IsrChangeLog();
     private final Map<PartitionId, DeferredStart> deferredStarts = new LinkedHashMap<>();
 
     ProposalHandler(
@@ -79,6 +80,10 @@ final class ProposalHandler {
                 }
             }
         }
+    }
+
+    void logIsrChanges() {
+        isrChanges.logSummary();
     }
 
     /** Follows a stable barrier, so that a new topic need not wait for its leaders to repeat their proposals. */
@@ -174,6 +179,9 @@ final class ProposalHandler {
                         ? PartitionTransitions.changeIsr(partition, isr)
                         : PartitionTransitions.startEpoch(
                                 partition, isr, start, batch.getState().getLineage(partitionId)));
+        if (!isr.equals(partition.isr())) {
+            batch.addCommitCallback(() -> isrChanges.recordChange(partition, isr));
+        }
         reassignments.reviewReassignment(batch, partitionId);
         elections.reconcilePartition(batch, partitionId);
     }

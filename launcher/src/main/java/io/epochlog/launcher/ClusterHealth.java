@@ -176,7 +176,7 @@ public record ClusterHealth(
                 + formatProblem("under-replicated partitions", underReplicatedPartitions);
     }
 
-    private static String formatProblem(String label, List<?> items) {
+    public static String formatProblem(String label, List<?> items) {
         if (items.isEmpty()) {
             return "";
         }

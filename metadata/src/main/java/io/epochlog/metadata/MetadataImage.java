@@ -119,6 +119,12 @@ public final class MetadataImage {
         return broker != null && broker.live() && broker.identity().equals(member);
     }
 
+    /** See {@link BrokerState#slow}. */
+    public boolean isSlow(BrokerIncarnation member) {
+        BrokerState broker = brokers.get(member.brokerId());
+        return broker != null && broker.slow() && broker.identity().equals(member);
+    }
+
     public Collection<Topic> getTopics() {
         return topics.values();
     }

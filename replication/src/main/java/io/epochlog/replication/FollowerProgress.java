@@ -38,6 +38,9 @@ final class FollowerProgress {
     /** Whether it was live and not stalled at the last review. */
     boolean healthy;
 
+    /** Whether the last review kept it out of the ISR because it is slow. It keeps replicating. */
+    boolean excluded;
+
     FollowerProgress(BrokerIncarnation identity, int leaderEpoch, long nowMs) {
         this.leaderEpoch = leaderEpoch;
         this.identity = identity;

@@ -182,7 +182,9 @@ final class InSyncSet {
         List<BrokerIncarnation> members = new ArrayList<>(List.of(context.identity()));
         for (FollowerProgress follower : followers) {
             List<Integer> assignment = reassigned ? state.targetReplicas() : state.replicas();
+            follower.excluded = isSlow(follower) && hasEnoughFastMembers();
             boolean eligible = follower.healthy
+                    && !follower.excluded
                     && assignment.contains(follower.getIdentity().brokerId());
             boolean candidate = eligible
                     && !follower.recorded
@@ -225,6 +227,20 @@ final class InSyncSet {
         if (stalled && follower.isRequired()) {
             follower.delayRejoin(nowMs + REJOIN_DELAY_MS);
         }
+    }
+
+    /** A reassignment completes only with all its targets in the ISR, so they are exempt. */
+    private boolean isSlow(FollowerProgress follower) {
+        return context.controller().getImage().isSlow(follower.getIdentity())
+                && !state.targetReplicas().contains(follower.getIdentity().brokerId());
+    }
+
+    private boolean hasEnoughFastMembers() {
+        return 1
+                        + followers.stream()
+                                .filter(follower -> follower.isHealthyMember() && !isSlow(follower))
+                                .count()
+                >= minInSyncCount;
     }
 
     /** Arriving bytes are progress, unless the commit can do without this follower because the others are faster. */

@@ -325,7 +325,7 @@ final class Leader implements Role, PartitionLeader {
     void handleFollowerProgress(FollowerProgress follower) {
         if (follower.isHealthyMember()) {
             advanceHighWatermark();
-        } else {
+        } else if (!follower.excluded) {
             reviewTimeouts();
         }
     }

@@ -42,6 +42,7 @@ final class LeaderSession {
     private final BrokerIncarnation follower;
     private final SendScheduler scheduler;
     private final ClockExchange clockExchange;
+    private final DelayMeter delayMeter;
     private final LargeBatchSender largeBatchSender;
     private final ReusableResponse response = new ReusableResponse();
     private final Consumer<ByteBuffer> responseEncoder;
@@ -69,6 +70,7 @@ final class LeaderSession {
         context = leaderSet.getContext();
         scheduler = new SendScheduler(leaderSet, response);
         clockExchange = new ClockExchange(context, connection);
+        delayMeter = leaderSet.getComparison().getMeter(follower);
         largeBatchSender =
                 new LargeBatchSender(this, connection, context.settings().maxReadBytes());
         responseEncoder = target -> response.encodeMessage(target, connection.getProtocolVersion());
@@ -169,7 +171,7 @@ final class LeaderSession {
         response.setCounters(scheduler.getLiveBytes(), scheduler.getCatchUpBytes(), sentProbeSequence);
         connection.sendInPlace(response.getMaxEncodedBytes(), responseEncoder);
         response.clearContent();
-        sentResponseCount++;
+        delayMeter.recordSend(++sentResponseCount, lastFillMs);
         responseDue = false;
         lastSendMs = lastFillMs;
     }
@@ -200,6 +202,7 @@ final class LeaderSession {
 
     void close() {
         connection.close();
+        delayMeter.endSample(context.clock().getActiveMs());
         leaderSet.removeSession(this);
         List.copyOf(subscriptions.values()).forEach(Subscription::close);
     }
@@ -284,6 +287,7 @@ final class LeaderSession {
             throw new MalformedDataException(
                     "durableResponseCount=" + responseCount + " exceeds sentResponseCount=" + sentResponseCount);
         }
+        delayMeter.recordAcknowledgement(responseCount, lastContactMs);
         while (sentPositions.hasPositionWithin(responseCount)) {
             lastAcknowledgementMs = lastContactMs;
             sentPositions.acknowledgeOldest(lastContactMs);

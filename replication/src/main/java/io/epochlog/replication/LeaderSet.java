@@ -5,6 +5,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.runtime.PacedTask;
 import io.epochlog.storage.PartitionLog;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -48,9 +49,11 @@ final class LeaderSet {
     private final AcknowledgementQueue.Pool acknowledgementPool = new AcknowledgementQueue.Pool();
     private final MetadataRefresher refresher;
     private final RetentionTask retention;
+    private final FollowerComparison comparison = new FollowerComparison();
     private final PacedTask sendTask;
     private final ReassignmentThrottle throttle;
     private long lastContactMs;
+    private long tickCount;
     private long overloadEndMs = Long.MIN_VALUE;
     private boolean fencedSinceUpdate;
     private int uncommittedEpochCount;
@@ -77,6 +80,10 @@ final class LeaderSet {
 
     ReassignmentThrottle getThrottle() {
         return throttle;
+    }
+
+    FollowerComparison getComparison() {
+        return comparison;
     }
 
     RetryMemory getRetryMemory() {
@@ -244,6 +251,9 @@ final class LeaderSet {
         }
         List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
         long nowMs = context.clock().getActiveMs();
+        if (++tickCount % (DelayMeter.WINDOW_MS / ReplicationSettings.TICK_INTERVAL_MS) == 0) {
+            reportFollowers();
+        }
         retryMemory.expireStates(nowMs);
         for (Leader leader : watchedLeaders.toArray(new Leader[0])) {
             leader.handleTick(nowMs);
@@ -264,6 +274,26 @@ final class LeaderSet {
                 * context.runtime()
                         .batchingDelay()
                         .getCommitIntervalNanos(context.settings().sendIntervalNanos());
+    }
+
+    private void reportFollowers() {
+        FollowerReport report = comparison.compareFollowers(context.clock().getActiveMs(), this::getFollowerStatus);
+        if (!sessions.isEmpty()) {
+            context.controller().sendFollowerReport(report);
+        }
+    }
+
+    private FollowerComparison.Status getFollowerStatus(BrokerIncarnation follower) {
+        LeaderSession session = sessions.get(follower.brokerId());
+        if (session == null || !session.getFollower().equals(follower)) {
+            return FollowerComparison.Status.DISCONNECTED;
+        }
+        if (context.controller().getImage().isSlow(follower)) {
+            return FollowerComparison.Status.MARKED;
+        }
+        return session.isReadyToJoin(context.clock().getActiveMs())
+                ? FollowerComparison.Status.NORMAL
+                : FollowerComparison.Status.STARTING;
     }
 
     private void sendResponses() {

@@ -29,7 +29,14 @@ import picocli.CommandLine.Spec;
         })
 public final class BrokerCommand {
     record BrokerRow(
-            int id, long incarnation, boolean live, boolean draining, String address, String rack, String machine) {
+            int id,
+            long incarnation,
+            boolean live,
+            boolean draining,
+            boolean slow,
+            String address,
+            String rack,
+            String machine) {
         static BrokerRow describeBroker(BrokerState broker) {
             BrokerProfile profile = broker.profile();
             return new BrokerRow(
@@ -37,13 +44,14 @@ public final class BrokerCommand {
                     broker.identity().incarnation(),
                     broker.live(),
                     broker.draining(),
+                    broker.slow(),
                     OperatorClient.formatAddress(profile.kafkaEndpoint()),
                     profile.rack(),
                     profile.machine());
         }
 
         String formatState() {
-            return !live ? "down" : draining ? "draining" : "live";
+            return !live ? "down" : draining ? "draining" : slow ? "slow" : "live";
         }
     }
 

@@ -49,7 +49,14 @@ final class HealthQuery {
                         .toList());
         ClusterHealth cluster =
                 ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
-        return new HealthReport(controllers.hasFailure() ? cluster.markDegraded() : cluster, controllers);
+        List<Integer> slowBrokerIds = view.getBrokers().stream()
+                .filter(broker -> broker.slow() && liveBrokers.contains(broker.identity()))
+                .map(broker -> broker.identity().brokerId())
+                .toList();
+        return new HealthReport(
+                controllers.hasFailure() || !slowBrokerIds.isEmpty() ? cluster.markDegraded() : cluster,
+                slowBrokerIds,
+                controllers);
     }
 
     /** Returns whether the broker answered. */

@@ -4,12 +4,14 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.launcher.ClusterHealth;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.errors.AuthorizationException;
 
-/** The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded. */
-public record HealthReport(@JsonUnwrapped ClusterHealth cluster, ControllerHealth controllers) {
+/** The health of partitions and controllers. A slow broker or a failed controller makes an otherwise healthy cluster degraded. */
+public record HealthReport(
+        @JsonUnwrapped ClusterHealth cluster, List<Integer> slowBrokers, ControllerHealth controllers) {
     public static HealthReport fetchReport(ConnectionOptions connection) {
         try {
             return ClusterView.queryCluster(
@@ -24,12 +26,13 @@ public record HealthReport(@JsonUnwrapped ClusterHealth cluster, ControllerHealt
                 failure instanceof ExecutionException
                         ? Objects.requireNonNullElse(failure.getCause(), failure)
                         : failure);
-        return new HealthReport(cluster, ControllerHealth.createUnknown(cluster.error()));
+        return new HealthReport(cluster, List.of(), ControllerHealth.createUnknown(cluster.error()));
     }
 
     public String formatSummary() {
         return cluster.hasResult()
-                ? cluster.formatSummary() + "\n" + controllers.formatSummary()
+                ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers) + "\n"
+                        + controllers.formatSummary()
                 : cluster.formatSummary();
     }
 }

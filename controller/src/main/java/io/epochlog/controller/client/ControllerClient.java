@@ -15,6 +15,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
@@ -164,6 +165,15 @@ public final class ControllerClient implements ControllerChannel {
     public void sendProposals(List<PartitionProposal> proposals) {
         if (identity != null && !proposals.isEmpty()) {
             links.sendToActive(new BrokerMessage.Propose(identity.incarnation(), proposals));
+        }
+    }
+
+    @Override
+    public void sendFollowerReport(FollowerReport report) {
+        if (identity != null
+                && getImage().getFeatureVersion() >= FeatureVersion.V2
+                && !links.isActiveBelowVersion(FeatureVersion.V2)) {
+            links.sendToActive(new BrokerMessage.ReportFollowers(report));
         }
     }
 

@@ -4,6 +4,7 @@ import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
@@ -65,6 +66,11 @@ public sealed interface BrokerMessage {
      */
     @WireTag(6)
     record FetchMetadata(UUID clusterId, long imageIndex) implements BrokerMessage {}
+
+    /** Sent about once a second by a broker that leads a partition. It has no answer. */
+    @WireTag(170)
+    @Since(2)
+    record ReportFollowers(FollowerReport report) implements BrokerMessage {}
 
     /** The answer to {@code Probe}. */
     @WireTag(7)

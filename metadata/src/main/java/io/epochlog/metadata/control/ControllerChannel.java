@@ -23,6 +23,9 @@ public interface ControllerChannel {
     /** Sends proposals once, as one message, in the name of {@link #getIdentity}. They are dropped if disconnected. */
     void sendProposals(List<PartitionProposal> proposals);
 
+    /** Sends {@code report} once. It is dropped if disconnected, or below feature version 2. */
+    default void sendFollowerReport(FollowerReport report) {}
+
     /**
      * Sends a request, resending it across controller failovers until {@code timeoutMs} has passed. The callback runs
      * exactly once and, unless the request timed out, only after the image reflects the reply.
