@@ -13,7 +13,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $labels.instance }} is recovering or cannot append. Its log shows which.'
+          summary: '{{ $labels.instance }} is recovering, is catching up after its start, or cannot append.'
       - alert: EpochlogNoActiveController
         expr: (sum by (job) (epochlog_controller_active) or 0 * count by (job) (up{job=~"epochlog.*"})) == 0
         for: 15s

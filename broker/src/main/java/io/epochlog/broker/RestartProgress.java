@@ -36,8 +36,8 @@ final class RestartProgress {
         if (complete || !image.isLive(identity)) {
             return complete;
         }
-        boolean draining =
-                Objects.requireNonNull(image.findBroker(identity.brokerId())).draining();
+        boolean acceptsLeadership =
+                Objects.requireNonNull(image.findBroker(identity.brokerId())).acceptsLeadership();
         boolean anyUnavailable = false;
         boolean leadershipPending = false;
         for (Topic topic : image.getTopics()) {
@@ -46,7 +46,7 @@ final class RestartProgress {
                     continue;
                 }
                 if (partition.isr().contains(identity)) {
-                    leadershipPending |= !draining
+                    leadershipPending |= acceptsLeadership
                             && partition.targetReplicas().isEmpty()
                             && partition.replicas().getFirst() == identity.brokerId()
                             && !identity.equals(partition.leader());

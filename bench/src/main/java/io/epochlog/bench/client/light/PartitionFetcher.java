@@ -101,14 +101,16 @@ final class PartitionFetcher {
                     nodesWithFetch.clear(nodeId);
                     FetchResponse response = FetchResponse.parse(new ByteBufferAccessor(body), version);
                     if (session.handleResponse(response, version)) {
-Map<TopicPartition, FetchResponseData.PartitionData> answered = response.responseData(session.sessionTopicNames(), version);
+                        Map<TopicPartition, FetchResponseData.PartitionData> answered =
+                                response.responseData(session.sessionTopicNames(), version);
                         response.data()
                                 .nodeEndpoints()
                                 .forEach(node -> network.addBroker(new Node(node.nodeId(), node.host(), node.port())));
-                        answered.forEach((key, partition) -> handlePartition(Objects.requireNonNull(requested.remove(key)), partition));
-// A session omits the partitions that have nothing new.
-long nowUs = ClientNetwork.getTimeUs();
-requested.values().forEach(omitted -> omitted.partition().progressTimeUs = nowUs);
+                        answered.forEach((key, partition) ->
+                                handlePartition(Objects.requireNonNull(requested.remove(key)), partition));
+                        // A session omits the partitions that have nothing new.
+                        long nowUs = ClientNetwork.getTimeUs();
+                        requested.values().forEach(omitted -> omitted.partition().progressTimeUs = nowUs);
                     }
                 },
                 () -> {
