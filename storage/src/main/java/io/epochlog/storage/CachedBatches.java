@@ -91,13 +91,17 @@ final class CachedBatches {
     List<AppendTime> listAppendTimes(long offset, long limitOffset) {
         List<AppendTime> runs = new ArrayList<>();
         int endIndex = findIndex(limitOffset);
-        for (int index = findIndex(offset); index < endIndex; index++) {
-            long timeMs = getField(index, APPEND_TIME);
-            if (index + 1 == endIndex || getField(index + 1, APPEND_TIME) != timeMs) {
-                runs.add(new AppendTime(getBaseOffset(index + 1), timeMs));
-            }
+        for (int index = findIndex(offset); index < endIndex; ) {
+            long timeMs = getAppendTimeMs(index);
+            index = findRunEnd(index, endIndex);
+            runs.add(new AppendTime(getBaseOffset(index), timeMs));
         }
         return runs;
+    }
+
+    /** Returns the index after the batches that have the stamp of {@code firstIndex}, at most {@code limitIndex}. */
+    int findRunEnd(int firstIndex, int limitIndex) {
+        return findEndIndex(firstIndex, getBaseOffset(limitIndex), Integer.MAX_VALUE, getAppendTimeMs(firstIndex));
     }
 
     ProducerBatch getProducerBatch(int index) {

@@ -8,7 +8,7 @@ import java.util.List;
  * What follows the header of a segment's chunk: whole batches, or a {@link BatchReference} for each. Both forms hold
  * every batch header, which the methods address by its position in {@code bytes}.
  *
- * @param appendTimes the leader's stamps of all batches; empty in format 1
+ * @param appendTimes the leader's stamps of all batches; empty in format 1, and in a chunk that is being written
  */
 record ChunkContent(ByteBuffer bytes, boolean referenced, List<AppendTime> appendTimes) {
     int getFirstPosition() {

@@ -91,8 +91,11 @@ final class ChunkReader {
             if (chunkSize > Disk.BLOCK_SIZE) {
                 chunk = FileIo.readOpenFile(file, path, buffer.reserveBytes(chunkSize), position);
             }
-            return SegmentIndex.describeChunk(
-                    position, chunkSize, SegmentChunks.verifyChunk(chunk, salt, path, position), new WireWriter(0));
+            ChunkContent content = SegmentChunks.verifyChunk(chunk, salt, path, position);
+            long appendTimeMs = content.appendTimes().isEmpty()
+                    ? 0
+                    : content.appendTimes().getLast().timeMs();
+            return SegmentIndex.describeChunk(position, chunkSize, content, appendTimeMs, new WireWriter(0));
         } catch (DamagedDataException e) {
             return null;
         }

@@ -51,7 +51,9 @@ public final class FileIo {
     /** Returns the CRC-32C of {@code salt} and the remaining bytes of {@code bytes}, whose position does not change. */
     public static int computeChecksum(long salt, ByteBuffer bytes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(salt).array());
+        for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+            checksum.update((int) (salt >>> shift));
+        }
         checksum.update(bytes.duplicate());
         return (int) checksum.getValue();
     }

@@ -6,11 +6,12 @@ import io.epochlog.runtime.disk.Disk;
 /**
  * The buffers that one thread reuses for each log that it flushes.
  *
+ * @param trailer for the trailer of one chunk
  * @param producerFields for the producer fields of one chunk
  * @param indexEntries for the index entries of one {@link SegmentAppender}
  */
-record FlushBuffers(AlignedBuffer chunks, WireWriter producerFields, WireWriter indexEntries) {
+record FlushBuffers(AlignedBuffer chunks, WireWriter trailer, WireWriter producerFields, WireWriter indexEntries) {
     FlushBuffers(Disk disk) {
-        this(new AlignedBuffer(disk), new WireWriter(0), new WireWriter(0));
+        this(new AlignedBuffer(disk), new WireWriter(0), new WireWriter(0), new WireWriter(0));
     }
 }

@@ -148,13 +148,13 @@ final class SegmentAppender {
         boolean referenced = source.isReferenced(firstIndex);
         int batchBytes = (int) (batches.getCumulativeBytes(endIndex) - batches.getCumulativeBytes(firstIndex));
         int contentBytes = referenced ? (endIndex - firstIndex) * BatchReference.SIZE_BYTES : batchBytes;
-        List<AppendTime> appendTimes = segment.getFormatVersion() == 1
-                ? List.of()
-                : batches.listAppendTimes(batches.getBaseOffset(firstIndex), batches.getBaseOffset(endIndex));
-        ByteBuffer trailer = SegmentChunks.encodeTrailer(appendTimes);
+        ByteBuffer trailer = segment.getFormatVersion() == 1
+                ? ByteBuffer.allocate(0)
+                : SegmentChunks.encodeTrailer(
+                        batches, firstIndex, endIndex, buffers.trailer().reset());
         ByteBuffer chunk = reserveChunk(file, SegmentChunks.getChunkSize(contentBytes + trailer.limit()));
         ChunkContent content =
-                new ChunkContent(chunk.slice(SegmentChunks.HEADER_BYTES, contentBytes), referenced, appendTimes);
+                new ChunkContent(chunk.slice(SegmentChunks.HEADER_BYTES, contentBytes), referenced, List.of());
         Set<Long> extentIds = new LinkedHashSet<>();
         if (referenced) {
             ByteBuffer target = content.bytes().duplicate();
@@ -175,26 +175,22 @@ final class SegmentAppender {
                 segment.sizeBytes(),
                 chunk.capacity(),
                 content,
+                trailer.hasRemaining() ? batches.getAppendTimeMs(endIndex - 1) : 0,
                 buffers.producerFields().reset());
         indexBuilder.addEntry(entry);
-        segment = segment.addChunk(entry, List.copyOf(extentIds), indexBuilder, extendMarks(appendTimes, endIndex));
+        segment = segment.addChunk(entry, List.copyOf(extentIds), indexBuilder, extendMarks(firstIndex, endIndex));
         return content;
     }
 
-    /** Returns the segment's marks after the chunk with {@code appendTimes}, which ends before batch {@code endIndex}. */
-    private List<RetentionMark> extendMarks(List<AppendTime> appendTimes, int endIndex) {
+    /** Returns the segment's marks after the chunk of the batches from {@code firstIndex} to before {@code endIndex}. */
+    private List<RetentionMark> extendMarks(int firstIndex, int endIndex) {
         CachedBatches batches = source.batches();
         List<RetentionMark> marks = segment.marks();
-        int firstUnmarkedRun = 0;
-        for (int run = 1; run < appendTimes.size(); run++) {
-            if (appendTimes.get(run).timeMs()
-                            - appendTimes.get(firstUnmarkedRun).timeMs()
-                    >= MIN_MARK_INTERVAL_MS) {
-                marks = RetentionMarks.addMark(
-                        marks,
-                        batches.getEndMark(
-                                batches.findIndex(appendTimes.get(run - 1).endOffset() - 1)));
-                firstUnmarkedRun = run;
+        long firstUnmarkedMs = batches.getAppendTimeMs(firstIndex);
+        for (int index = firstIndex + 1; index < endIndex && segment.getFormatVersion() > 1; index++) {
+            if (batches.getAppendTimeMs(index) - firstUnmarkedMs >= MIN_MARK_INTERVAL_MS) {
+                marks = RetentionMarks.addMark(marks, batches.getEndMark(index - 1));
+                firstUnmarkedMs = batches.getAppendTimeMs(index);
             }
         }
         return RetentionMarks.addMark(marks, batches.getEndMark(endIndex - 1));

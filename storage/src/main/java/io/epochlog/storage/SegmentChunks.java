@@ -36,22 +36,27 @@ final class SegmentChunks {
         return (int) FileIo.alignUp((long) HEADER_BYTES + payloadBytes);
     }
 
-    /** Returns the trailer of a chunk, which ends with its own length. Without {@code appendTimes} there is none. */
-    static ByteBuffer encodeTrailer(List<AppendTime> appendTimes) {
-        if (appendTimes.isEmpty()) {
-            return ByteBuffer.allocate(0);
+    /**
+     * Returns the trailer of the chunk that holds the batches from {@code firstIndex} to before {@code endIndex}. It is
+     * written to the empty {@code writer}, and ends with its own length.
+     */
+    static ByteBuffer encodeTrailer(CachedBatches batches, int firstIndex, int endIndex, WireWriter writer) {
+        int runCount = 0;
+        for (int index = firstIndex; index < endIndex; index = batches.findRunEnd(index, endIndex)) {
+            runCount++;
         }
-        WireWriter writer = new WireWriter(32 + 4 * appendTimes.size()).writeLong(appendTimes.size());
-        AppendTime previous = new AppendTime(0, 0);
-        for (AppendTime run : appendTimes) {
-            writer.writeLong(run.endOffset() - previous.endOffset()).writeLong(run.timeMs() - previous.timeMs());
-            previous = run;
+        writer.writeLong(runCount);
+        long previousOffset = 0;
+        long previousTimeMs = 0;
+        for (int index = firstIndex; index < endIndex; ) {
+            long timeMs = batches.getAppendTimeMs(index);
+            index = batches.findRunEnd(index, endIndex);
+            writer.writeLong(batches.getBaseOffset(index) - previousOffset).writeLong(timeMs - previousTimeMs);
+            previousOffset = batches.getBaseOffset(index);
+            previousTimeMs = timeMs;
         }
-        int sizeBytes = writer.getSize() + Integer.BYTES;
-        return ByteBuffer.allocate(sizeBytes)
-                .put(writer.toBuffer())
-                .putInt(sizeBytes)
-                .flip();
+        ByteBuffer trailer = writer.skipBytes(Integer.BYTES).toBuffer();
+        return trailer.putInt(trailer.limit() - Integer.BYTES, trailer.limit());
     }
 
     /** Adds header, {@code trailer} and padding to a chunk that already holds the bytes of {@code content}. */

@@ -172,7 +172,8 @@ final class SegmentIndex {
     }
 
     /** The result refers to the bytes that this writes to the empty {@code fields}. */
-    static Entry describeChunk(int chunkPosition, int chunkSize, ChunkContent content, WireWriter fields) {
+    static Entry describeChunk(
+            int chunkPosition, int chunkSize, ChunkContent content, long appendTimeMs, WireWriter fields) {
         ByteBuffer batches = content.bytes();
         int batchBytes = 0;
         long baseOffset = BatchHeader.getBaseOffset(batches, content.getFirstPosition());
@@ -200,9 +201,7 @@ final class SegmentIndex {
                 baseOffset,
                 endOffset,
                 maxTimestampMs,
-                content.appendTimes().isEmpty()
-                        ? 0
-                        : content.appendTimes().getLast().timeMs(),
+                appendTimeMs,
                 fields.toBuffer());
     }
 

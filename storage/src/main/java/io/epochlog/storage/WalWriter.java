@@ -5,7 +5,6 @@ import io.epochlog.runtime.PacedTask;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,6 +31,9 @@ final class WalWriter {
     /** The frames that are not durable. Only the last can be open. */
     private final Deque<Frame> frames = new ArrayDeque<>();
 
+    /** The callbacks of all these frames, in their order. */
+    private final Deque<Runnable> callbacks = new ArrayDeque<>();
+
     private @Nullable Frame openFrame;
     private WalCursor durableCursor;
     private long endAddress;
@@ -42,7 +44,7 @@ final class WalWriter {
 
     private static final class Frame {
         final long address;
-        final List<Runnable> callbacks = new ArrayList<>();
+        int callbackCount;
         int payloadBytes;
         long incarnation;
 
@@ -121,7 +123,8 @@ final class WalWriter {
         if (frames.isEmpty()) {
             context.loop().execute(callback);
         } else {
-            frames.getLast().callbacks.add(callback);
+            frames.getLast().callbackCount++;
+            callbacks.add(callback);
         }
     }
 
@@ -202,7 +205,9 @@ final class WalWriter {
         } else if (!frames.isEmpty()) {
             commitTask.requestRun();
         }
-        frame.callbacks.forEach(Runnable::run);
+        for (int count = frame.callbackCount; count > 0; count--) {
+            callbacks.removeFirst().run();
+        }
         onFrameDurable.run();
     }
 }

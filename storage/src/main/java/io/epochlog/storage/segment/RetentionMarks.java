@@ -15,7 +15,8 @@ public final class RetentionMarks {
 
     /** Returns {@code marks} followed by {@code mark}, without the least useful one if they are too many. */
     public static List<RetentionMark> addMark(List<RetentionMark> marks, RetentionMark mark) {
-        List<RetentionMark> result = new ArrayList<>(marks);
+        List<RetentionMark> result = new ArrayList<>(marks.size() + 1);
+        marks.forEach(result::add);
         result.add(mark);
         if (result.size() > MAX_MARK_COUNT) {
             result.remove(findDensestMark(result));
