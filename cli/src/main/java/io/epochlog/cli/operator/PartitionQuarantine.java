@@ -1,5 +1,6 @@
 package io.epochlog.cli.operator;
 
+import io.epochlog.storage.EpochEntry;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
@@ -100,21 +101,26 @@ final class PartitionQuarantine {
                 removedBatches.add(batch);
             }
         }
-        removedBatches.forEach(batch -> {
-            OffsetGap gap = findGap(batch.position());
-            batches.putIfAbsent(
-                    batch.position(),
-                    batch.withDivergenceOffset(
-                            gap != null
-                                    ? gap.startOffset()
-                                    : removedBatches.getFirst().position().offset()));
-        });
+        for (RemovedBatch batch : removedBatches) {
+            long divergenceOffset = findDivergenceOffset(batch.position(), removedBatches.getFirst().position());
+            batches.putIfAbsent(batch.position(), batch.withDivergenceOffset(divergenceOffset));
+        }
         if (!removedBatches.isEmpty()) {
             fileLocations.add(file.getLocation());
         }
         if (damagedCount > 0 && (fileBatches.isEmpty() || !removedBatches.isEmpty())) {
             problems.add(file.getLocation() + " has " + damagedCount + " damaged or incomplete batches");
         }
+    }
+
+    /** A dead leader's uncommitted tail can leave the log before the gap starts, and its retries then precede the gap. */
+    private long findDivergenceOffset(LogPosition position, LogPosition firstRemovedPosition) {
+        OffsetGap gap = findGap(position);
+        long epochEndOffset = history.getEntries().stream()
+                .filter(entry -> entry.epoch() > firstRemovedPosition.epoch())
+                .mapToLong(EpochEntry::startOffset)
+                .reduce(firstRemovedPosition.offset(), Math::min);
+        return gap == null ? epochEndOffset : Math.min(epochEndOffset, gap.startOffset());
     }
 
     /** The CRC does not cover a batch's offset, and a wrong one would make a batch of the log look removed. */

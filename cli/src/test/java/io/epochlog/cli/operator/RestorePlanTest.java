@@ -152,6 +152,23 @@ final class RestorePlanTest {
         assertThat(listValues()).containsExactly("expired", "a");
     }
 
+    /** The tail of epoch 0 diverged at offset 0, so the retry of "d" can be anywhere in the deleted {@code 1:[0,3)}. */
+    @Test
+    void needsConsentIfRetryMayHaveBeenDeletedBeforeTheGap() throws IOException {
+        logStartOffset = 3;
+        RestorePlan plan = restoreRecords(createFile(createBatch(0, 0, 0, 0, "a", "b", "c"), createBatch(0, 3, 0, 3, "d")));
+        assertThat(listValues()).isEmpty();
+        assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(4);
+    }
+
+    @Test
+    void findsRetryBeforeTheGapWhenTheFileLacksTheStartOfItsTail() throws IOException {
+        log.add(createBatch(1, 0, 0, 0, "a", "b", "c"));
+        RestorePlan plan = restoreRecords(createFile(createBatch(0, 3, 0, 0, "a", "b", "c")));
+        assertThat(listValues()).containsExactly("a", "b", "c");
+        assertThat(plan.countRecords(RestorePlan.Status.RETRIED)).isEqualTo(3);
+    }
+
     @Test
     void reportsBatchOfTheLogWhoseOffsetIsDamaged() {
         PartitionQuarantine quarantine = readQuarantine(createFile(
