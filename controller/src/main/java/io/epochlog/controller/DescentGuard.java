@@ -61,7 +61,8 @@ final class DescentGuard {
         }
         BrokerQuorum quorum = image.getHistory().quorum();
         Set<Integer> confirmingIds = reports.selectConfirmations(image).keySet();
-        return quorum.hasMajority(confirmingIds::contains)
+        Set<Integer> emptyDiskIds = reports.selectReports(report -> report.persistedBarrier() == MetadataReport.NO_IMAGE).keySet();
+        return quorum.isConfirmedBy(confirmingIds::contains, emptyDiskIds::contains)
                 ? null
                 : "all controllers have restarted, and wait until a majority of brokers " + quorum.listBrokerIds()
                         + " confirms their metadata; so far " + confirmingIds

@@ -47,6 +47,23 @@ class BrokerQuorumTest {
     }
 
     @Test
+    void oneOfTwoMembersConfirmsRestartedControllersOnlyIfTheOtherHasAnEmptyDisk() {
+        cluster.killBrokers(1);
+        cluster.sendRequest(new ControllerRequest.DeclareLost(new BrokerIncarnation(1, 1)));
+        assertThat(listMemberIds()).containsExactly(2, 3);
+        cluster.killBrokers(2);
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        TestCluster.CONTROLLER_IDS.forEach(cluster::startController);
+        cluster.runForMs(5_000);
+        assertThat(cluster.controllers.values()).noneMatch(ControllerNode::isActive);
+
+        cluster.getBroker(2).wipeDisk();
+        cluster.getBroker(2).startProcess();
+        cluster.runForMs(5_000);
+        assertThat(cluster.controllers.values()).anyMatch(ControllerNode::isActive);
+    }
+
+    @Test
     void controllerFailoverNeedsNoMajorityOfBrokers() {
         cluster.killBrokers(1, 2);
         for (int count = 0; count < 6; count++) {

@@ -19,6 +19,17 @@ public record BrokerQuorum(List<Integer> memberIds, List<Integer> previousMember
         return isMajorityOf(memberIds, isCounted) && isMajorityOf(previousMemberIds, isCounted);
     }
 
+    /**
+     * Like {@link #hasMajority}, but half of the members suffice if all others have empty disks. Every majority includes one of
+     * that half, so it has seen each stable barrier, and no further member could add evidence.
+     */
+    public boolean isConfirmedBy(IntPredicate isConfirming, IntPredicate hasEmptyDisk) {
+        return Stream.of(memberIds, previousMemberIds)
+                .allMatch(brokerIds -> isMajorityOf(brokerIds, isConfirming)
+                        || (!isMajorityOf(brokerIds, isConfirming.negate())
+                                && brokerIds.stream().allMatch(isConfirming.or(hasEmptyDisk)::test)));
+    }
+
     /** Returns the present and the previous members, in ascending order. */
     public List<Integer> listBrokerIds() {
         return Stream.concat(memberIds.stream(), previousMemberIds.stream())
