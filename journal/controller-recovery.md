@@ -54,4 +54,4 @@ The state thread only adds references to a list. Failover time at that size was 
 If all nodes lose power and two of three brokers lose their disks, 0.1.0 recovered by itself. Now empty disks confirm nothing, so it
 takes `cluster recover --lost-brokers` and forced elections, although no record is lost.
 
-A leader that is elected while a record deletion is not yet stable applies it at once, because it cannot tell it from an acknowledged one.
+A leader that is elected while a record deletion is not yet stable cannot tell it from an acknowledged one, so its epoch waits.

@@ -159,9 +159,9 @@ final class ReplicaSet {
             replica.beginRole(new RecoveryCandidate(context, replica.getLog(), state.epoch()));
         } else if (leaderIdentity.equals(context.identity())) {
             if (LineageTruncation.isRequiredToLead(replica.getLog(), state)) {
-                truncateToLineage(replica, state, () -> beginLeadershipAfterTruncation(replica));
+                truncateToLineage(replica, state, () -> beginLeadershipWhenStable(replica, state));
             } else {
-                beginLeadership(replica, topic, state);
+                beginLeadershipWhenStable(replica, state);
             }
         } else if (leaderIdentity.brokerId() != context.identity().brokerId()) {
             replica.beginRole(followers.addFollower(replica, leaderIdentity, state));
@@ -175,15 +175,25 @@ final class ReplicaSet {
         truncation.start();
     }
 
-    /** The epoch is the same, but the topic's settings and the partition's version can have changed meanwhile. */
-    private void beginLeadershipAfterTruncation(Replica replica) {
-        PartitionId partitionId = replica.getLog().getPartitionId();
-        Topic topic = Objects.requireNonNull(context.controller().getImage().findTopic(partitionId.topicId()));
-        beginLeadership(replica, topic, topic.partitions().get(partitionId.index()));
+    /**
+     * R16: a leader must not expose records whose deletion was acknowledged, nor delete records for a request that a recovery
+     * can undo. Only stable metadata distinguishes the two. A log that has applied every deletion does not wait.
+     */
+    private void beginLeadershipWhenStable(Replica replica, PartitionState state) {
+        if (state.minLogStartOffset() <= replica.getLog().getLogStartOffset()) {
+            beginLeadership(replica);
+            return;
+        }
+        DeferredLeader deferred = new DeferredLeader(state.epoch(), () -> beginLeadership(replica));
+        replica.beginRole(deferred);
+        context.controller().awaitStableMetadata(deferred::startUnlessClosed);
     }
 
-    private void beginLeadership(Replica replica, Topic topic, PartitionState state) {
-        Leader leader = leaders.addLeader(replica.getLog(), topic, state);
+    /** Reads the image again, because the topic's settings and the partition's version can change within the epoch. */
+    private void beginLeadership(Replica replica) {
+        PartitionId partitionId = replica.getLog().getPartitionId();
+        Topic topic = Objects.requireNonNull(context.controller().getImage().findTopic(partitionId.topicId()));
+        Leader leader = leaders.addLeader(replica.getLog(), topic, topic.partitions().get(partitionId.index()));
         replica.beginRole(leader);
         leadershipListener.accept(leader);
     }

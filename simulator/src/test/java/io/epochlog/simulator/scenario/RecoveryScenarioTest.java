@@ -209,6 +209,30 @@ final class RecoveryScenarioTest {
         assertThat(scenario.getImage().getHistory().isStable()).isFalse();
     }
 
+    @ParameterizedTest(name = "controllersAreLost={0}")
+    @ValueSource(booleans = {false, true})
+    void newLeaderDeletesRecordsOnlyOnceAMajorityHasPersistedTheDeletion(boolean controllersAreLost) {
+        scenario.commitRecords(A, 10);
+        stallMetadataWrites(A, B, C);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, 4);
+        scenario.cluster.sendRequest(
+                A, new ControllerRequest.DeleteRecords(PARTITION_ID, scenario.getState().epoch(), 4), _ -> {});
+        scenario.runForMs(100);
+        scenario.getNode(A).kill();
+        scenario.runForMs(2_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(B);
+        assertThat(scenario.getLog(B).getLogStartOffset()).isZero();
+
+        if (controllersAreLost) {
+            killNodes(scenario.cluster.listNodeIds());
+            startNodes(List.of(A, B, C));
+            loseAndRecoverControllers();
+        }
+        scenario.startBrokers(A);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getLog(scenario.getLeaderId()).getLogStartOffset()).isEqualTo(controllersAreLost ? 0 : 4);
+    }
+
     @Test
     void recoveredIsrIsNotTrustedAndAllReplicasButOneSuffice() {
         scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
