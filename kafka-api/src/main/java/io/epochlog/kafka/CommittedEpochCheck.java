@@ -1,5 +1,9 @@
 package io.epochlog.kafka;
 
+import org.apache.kafka.common.protocol.Errors;
+import io.epochlog.kafka.session.Exchange;
+import java.util.function.Consumer;
+import java.util.List;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.RefusalLog;
@@ -13,20 +17,48 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports a committed leader epoch that its partition has not reached, as in offsets copied from another cluster. A Java
- * consumer that resumes there discards all metadata as stale, and sends no request that a leader could refuse. Confined to
- * the state thread.
+ * Refuses to return a committed leader epoch that its partition has not reached, as in offsets copied from another cluster. A
+ * Java consumer that resumed there would discard all metadata as stale, and send no request that a leader could refuse.
+ * Confined to the state thread.
  */
 final class CommittedEpochCheck {
+    private static final short FIRST_VERSION_WITH_EPOCHS = 5;
+
     private final BrokerContext context;
 
-    private record Position(String groupId, String topicName, Uuid topicId, int partitionIndex, int epoch) {}
+    private record Position(String groupId, String topicName, Uuid topicId, int partitionIndex, int epoch, Consumer<Short> errorSetter) {}
 
     CommittedEpochCheck(BrokerContext context) {
         this.context = context;
     }
 
-    void checkResponse(OffsetFetchRequestData request, OffsetFetchResponseData response) {
+    /** Listings of all partitions stay complete: consumers name theirs, and an operator needs the offset to reset it. */
+    void sendCheckedResponse(Exchange exchange, OffsetFetchRequestData request, OffsetFetchResponseData response) {
+        List<Position> suspectPositions = streamPositions(request, response).filter(position -> describeProblem(position) != null).toList();
+        if (suspectPositions.isEmpty()) {
+            exchange.sendResponse(response);
+            return;
+        }
+        boolean namesPartitions = request.topics() != null && request.groups().stream().allMatch(group -> group.topics() != null);
+        context.refresher().refreshImage(imageCurrent -> {
+            if (imageCurrent) {
+                reportPositions(suspectPositions, namesPartitions && exchange.getVersion() >= FIRST_VERSION_WITH_EPOCHS);
+            }
+            exchange.sendResponse(response);
+        });
+    }
+
+    private void reportPositions(List<Position> suspectPositions, boolean refused) {
+        List<Position> positions = suspectPositions.stream().filter(position -> describeProblem(position) != null).toList();
+        if (refused) {
+            positions.forEach(position -> position.errorSetter().accept(Errors.UNKNOWN_LEADER_EPOCH.code()));
+        }
+        if (!positions.isEmpty()) {
+            context.refusals().recordRefusal(RefusalLog.Kind.UNKNOWN_COMMITTED_EPOCH, () -> String.valueOf(describeProblem(positions.getFirst())));
+        }
+    }
+
+    private static Stream<Position> streamPositions(OffsetFetchRequestData request, OffsetFetchResponseData response) {
         Stream<Position> singleGroup = response.topics().stream()
                 .flatMap(topic -> topic.partitions().stream()
                         .map(partition -> new Position(
@@ -34,7 +66,7 @@ final class CommittedEpochCheck {
                                 topic.name(),
                                 Uuid.ZERO_UUID,
                                 partition.partitionIndex(),
-                                partition.committedLeaderEpoch())));
+                                partition.committedLeaderEpoch(), partition::setErrorCode)));
         Stream<Position> severalGroups = response.groups().stream()
                 .flatMap(group -> group.topics().stream()
                         .flatMap(topic -> topic.partitions().stream()
@@ -43,16 +75,8 @@ final class CommittedEpochCheck {
                                         topic.name(),
                                         topic.topicId(),
                                         partition.partitionIndex(),
-                                        partition.committedLeaderEpoch()))));
-        Stream.concat(singleGroup, severalGroups)
-                .filter(position -> describeProblem(position) != null)
-                .findFirst()
-                .ifPresent(position -> context.refresher().refreshImage(imageCurrent -> {
-                    String problem = describeProblem(position);
-                    if (imageCurrent && problem != null) {
-                        context.refusals().recordRefusal(RefusalLog.Kind.UNKNOWN_COMMITTED_EPOCH, () -> problem);
-                    }
-                }));
+                                        partition.committedLeaderEpoch(), partition::setErrorCode))));
+        return Stream.concat(singleGroup, severalGroups);
     }
 
     private @Nullable String describeProblem(Position position) {
@@ -62,7 +86,7 @@ final class CommittedEpochCheck {
                 : context.getImage().findPartition(new PartitionId(topic.id(), position.partitionIndex()));
         return topic == null || state == null || position.epoch() <= state.epoch()
                 ? null
-                : "Java consumers of group=%s cannot resume %s-%d: committed leaderEpoch=%d is above epoch=%d; run 'epochlog group reset-offsets'"
+                : "consumers of group=%s cannot resume %s-%d: committed leaderEpoch=%d is above epoch=%d; run 'epochlog group reset-offsets'"
                         .formatted(
                                 position.groupId(),
                                 topic.name(),

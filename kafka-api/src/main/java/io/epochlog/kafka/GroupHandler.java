@@ -65,9 +65,10 @@ final class GroupHandler implements RequestDecoder {
                 context, request, AccessGate.createTopicFilter(broker, exchange.getSession()), response -> {
                     if (request instanceof OffsetFetchRequestData fetch
                             && response instanceof OffsetFetchResponseData offsets) {
-                        new CommittedEpochCheck(broker).checkResponse(fetch, offsets);
-                    }
+                        new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
+                    } else {
                     exchange.sendResponse(response);
+}
                 });
     }
 }

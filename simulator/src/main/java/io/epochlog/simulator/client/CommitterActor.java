@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import org.apache.kafka.common.protocol.Errors;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.simulator.SimulatedCluster;
@@ -89,13 +90,18 @@ public final class CommitterActor extends ClientActor {
         reader.connection.<OffsetFetchResponseData>sendRequest(reader.brokerId, request, 7, response -> {
             if (response == null
                     || response.errorCode() != 0
-                    || response.topics().getFirst().partitions().getFirst().errorCode() != 0) {
+                    || !hasCommittedOffset(response.topics().getFirst().partitions().getFirst())) {
                 reader.brokerId = -1;
             } else {
                 checkOffset(response.topics().getFirst().partitions().getFirst(), acknowledgedBefore);
             }
             reader.runWhenKnown(this::fetchOffset);
         });
+    }
+
+    /** Each commit's epoch equals its offset, so it soon exceeds the partition's. That error leaves both in the response. */
+    private static boolean hasCommittedOffset(OffsetFetchResponseData.OffsetFetchResponsePartition partition) {
+        return partition.errorCode() == 0 || partition.errorCode() == Errors.UNKNOWN_LEADER_EPOCH.code();
     }
 
     private void checkOffset(OffsetFetchResponseData.OffsetFetchResponsePartition partition, long acknowledgedBefore) {

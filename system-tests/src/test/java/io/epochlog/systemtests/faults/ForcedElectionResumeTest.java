@@ -1,5 +1,6 @@
 package io.epochlog.systemtests.faults;
 
+import org.apache.kafka.common.KafkaException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +100,21 @@ class ForcedElectionResumeTest {
                 () -> Stream.of(1, 2)
                         .anyMatch(
                                 brokerId -> fixture.readMetric(brokerId, "kafka_unknown_committed_epochs_total") > 0));
+
+        for (String protocol : List.of("classic", "consumer")) {
+            assertThatThrownBy(() -> resumeImportedGroup(protocol))
+                    .isInstanceOf(KafkaException.class)
+                    .hasMessageContainingAll(PARTITION.toString(), "leader epoch");
+        }
+        control.runCommand("group", "reset-offsets", "imported", "--shift-by", "0", "--execute").assertSuccess();
+        assertThat(resumeImportedGroup("consumer")).extracting(LogRecord::offset).containsExactly(5L, 6L, 7L);
+    }
+
+    private List<LogRecord> resumeImportedGroup(String protocol) {
+        try (KafkaConsumer<String, String> consumer = fixture.getClients().createConsumer(Map.of("group.id", "imported", "group.protocol", protocol))) {
+            consumer.subscribe(List.of(TOPIC));
+            return StockClients.pollRecords(consumer, 3);
+        }
     }
 
     private void commitPosition(String groupId, OffsetAndMetadata position) throws Exception {
