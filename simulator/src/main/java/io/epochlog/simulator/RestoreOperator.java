@@ -161,8 +161,10 @@ final class RestoreOperator {
                 QUERY_TIMEOUT_MS);
     }
 
+    /** Without a forced election, controllers that only restarted must become active without an operator. */
     private boolean isConfirmationOverdue() {
-        return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs;
+        return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs
+                && cluster.getCount("controller_forced_elections_total") > 0;
     }
 
     private void checkUsers(MetadataImage image) {

@@ -61,7 +61,7 @@ class ParserFuzzTest {
                 fixture.beginIncarnation();
                 assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches.subList(13, Math.max(13, (int)
                         fixture.getLog().getLogEndOffset())));
-            } else if (fixture.getCount("damage_detections") > detectionCount) {
+            } else if (featureVersion >= FeatureVersion.V2 && fixture.getCount("damage_detections") > detectionCount) {
                 damageCount++;
                 assertThat(fixture.getLog().getLogEndOffset()).as(path).isEqualTo(50);
             } else if (walPosition.incarnation() > 0 || content.size() == 37) {

@@ -62,6 +62,11 @@ public final class CommittedLog {
         return !recordIdsByOffset.subMap(startOffset, limitOffset).isEmpty();
     }
 
+    /** Returns the offset of a committed record, or -1. */
+    public long findOffset(long recordId) {
+        return offsetsByRecordId.getOrDefault(recordId, -1L);
+    }
+
     public int getForcedEpoch() {
         return forcedEpoch;
     }
@@ -180,7 +185,7 @@ public final class CommittedLog {
 
     /** Checks an acknowledgement without an offset (P4). */
     public void checkCommitted(long recordId) {
-        if (!offsetsByRecordId.containsKey(recordId) && recordIdsByOffset.size() >= endOffset) {
+        if (!offsetsByRecordId.containsKey(recordId) && recordIdsByOffset.size() + countGapOffsets() >= endOffset) {
             throw createViolation(
                     "P4", "record=" + recordId + " was acknowledged as a duplicate, but is not committed");
         }
@@ -188,6 +193,13 @@ public final class CommittedLog {
 
     public PromiseViolation createViolation(String promise, String detail) {
         return new PromiseViolation(promise, partitionId, detail);
+    }
+
+    private long countGapOffsets() {
+        return batchesByOffset.entrySet().stream()
+                .filter(entry -> !entry.getValue().hasRecords())
+                .mapToLong(entry -> entry.getValue().endOffset() - entry.getKey())
+                .sum();
     }
 
     private void addBatch(long baseOffset, Batch batch, String source) {

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.storage.PartitionLog;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.SimulatedBroker;
@@ -58,7 +59,7 @@ public final class ProducerActor extends ClientActor {
     private long lastProgressMs;
     private int lastAcknowledgedSequence;
     private int lastAcknowledgedCount;
-    private boolean hadFinalError;
+    private ConflictCheck conflicts;
     private boolean reusePending;
     private int consecutiveFailureCount;
 
@@ -76,6 +77,7 @@ public final class ProducerActor extends ClientActor {
         this.allocatedProducerIds = allocatedProducerIds;
         nextRecordId = (long) producerIndex << 32;
         meanIntervalMs = simulation.getRandom().nextInt(60, 500);
+        conflicts = new ConflictCheck(committed);
         behavior = ProducerBehavior.drawBehavior(simulation.getRandom());
         requestProducerId();
         scheduleBurst();
@@ -106,6 +108,7 @@ public final class ProducerActor extends ClientActor {
                 throw committed.createViolation("P4", "producerId=" + response.producerId() + " was allocated twice");
             } else {
                 producerId = response.producerId();
+                conflicts = new ConflictCheck(committed);
                 startEpoch(0);
             }
         });
@@ -126,11 +129,11 @@ public final class ProducerActor extends ClientActor {
         });
     }
 
-    /** Gives up as after a delivery timeout. Without faults, only a forced election can make that necessary. */
+    /** Gives up as after a delivery timeout. Without faults, every batch must get its answer. */
     private void expireBatches() {
         long ageMs = pendingBatches.isEmpty() ? 0 : simulation.getNowMs() - pendingBatches.getFirst().createdMs;
         if (ageMs > DELIVERY_TIMEOUT_MS
-                && (faultsActive || committed.getForcedEpoch() >= 0)
+                && faultsActive
                 && (simulation.getRandom().nextInt(8) == 0 || ageMs > MAX_DELIVERY_TIMEOUT_MS)) {
             pendingBatches.clear();
             startEpoch(producerEpoch + 1);
@@ -169,12 +172,14 @@ public final class ProducerActor extends ClientActor {
         if (++consecutiveFailureCount > MAX_CONSECUTIVE_FAILURE_COUNT) {
             throw committed.createViolation("progress", "every batch fails for " + this);
         }
-        hadFinalError = true;
         pendingBatches.remove(failed);
         if (behavior.numbering() == ProducerBehavior.Numbering.RENUMBER) {
             startEpoch(producerEpoch + 1);
             pendingBatches.replaceAll(PendingBatch::renumberBatch);
-        } else if (behavior.numbering() == ProducerBehavior.Numbering.REUSE && consecutiveFailureCount == 1) {
+            return;
+        }
+        conflicts.recordDiscontinuity(producerEpoch);
+        if (behavior.numbering() == ProducerBehavior.Numbering.REUSE && consecutiveFailureCount == 1) {
             pendingBatches.clear();
             nextSequence = lastAcknowledgedSequence;
             reusePending = true;
@@ -198,8 +203,9 @@ public final class ProducerActor extends ClientActor {
                     if (behavior.orderedRetries()) {
                         return;
                     }
-                    pendingBatches.subList(0, index).forEach(earlier -> earlier.overtaken = true);
+                    pendingBatches.subList(0, index).forEach(earlier -> conflicts.recordOvertaking(earlier.numbering));
                 }
+                conflicts.recordSend(batch.numbering);
                 batch.sent = true;
                 batch.inFlight = true;
                 ProduceRequestData request =
@@ -227,14 +233,9 @@ public final class ProducerActor extends ClientActor {
         final int recordCount;
         final int firstSequence = nextSequence;
         final long createdMs;
+        final ConflictCheck.SentBatch numbering;
         boolean inFlight;
         boolean sent;
-
-        /** Whether a later batch was retried while this one was unacknowledged, so that a leader may skip this one. */
-        boolean overtaken;
-
-        /** Whether it had another epoch before. */
-        boolean renumbered;
 
         /** Takes the producer's next sequences. */
         PendingBatch(SimpleRecord[] content, long firstRecordId, long createdMs) {
@@ -244,27 +245,20 @@ public final class ProducerActor extends ClientActor {
             recordCount = content.length;
             records = MemoryRecords.withIdempotentRecords(
                     Compression.NONE, producerId, producerEpoch, firstSequence, content);
+            numbering = new ConflictCheck.SentBatch(firstRecordId, createdMs, producerEpoch, firstSequence, recordCount);
             nextSequence += recordCount;
         }
 
         PendingBatch renumberBatch() {
-            PendingBatch copy = new PendingBatch(content, firstRecordId, createdMs);
-            // Out of order, even an unsent batch can share its timestamp with a stored one that follows a gap.
-            copy.renumbered = renumbered || sent || !behavior.orderedRetries();
-            return copy;
+            return new PendingBatch(content, firstRecordId, createdMs);
         }
 
-        boolean canFailWith(Errors error, long logStartOffset, long brokerTimeMs) {
+        boolean canFailWith(Errors error, @Nullable PartitionLog leaderLog) {
             return switch (error) {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
-                case INVALID_TIMESTAMP ->
-                    content[0].timestamp() - brokerTimeMs > topic.config().getMaxTimestampAheadMs();
-                // Sequences prove nothing about deleted records once some were skipped, reused or renumbered.
                 case INVALID_RECORD ->
-                    overtaken
-                            || renumbered
-                            || (logStartOffset > 0
-                                    && (hadFinalError || committed.getForcedEpoch() >= 0 || producerEpoch > 0));
+                    conflicts.isConflictPossible(
+                            numbering, leaderLog == null || leaderLog.getLogEndOffset() > leaderLog.getHighWatermark());
                 default -> false;
             };
         }
@@ -301,10 +295,7 @@ public final class ProducerActor extends ClientActor {
             } else if (!isSuccess(error)
                     && !RETRIABLE_ERRORS.contains(error)
                     && pendingBatches.contains(batch)
-                    && !batch.canFailWith(
-                            error,
-                            committed.getHighestLogStartOffset(),
-                            broker.runtime().loop().getWallClockMs())) {
+                    && !batch.canFailWith(error, broker.findLog(partitionId))) {
                 throw committed.createViolation(
                         "P4",
                         "error=" + error + " for sequence=" + batch.firstSequence + " of " + ProducerActor.this

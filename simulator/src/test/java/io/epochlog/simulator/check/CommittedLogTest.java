@@ -1,5 +1,6 @@
 package io.epochlog.simulator.check;
 
+import io.epochlog.storage.GapBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +71,13 @@ final class CommittedLogTest {
     void detectsADuplicateAcknowledgementOfAMissingRecord() {
         committed.checkCommitted(11);
 
+        assertViolation(() -> committed.checkCommitted(12), "P4", "is not committed");
+    }
+
+    @Test
+    void detectsADuplicateAcknowledgementOfAMissingRecordAfterAGap() {
+        committed.recordBatches(GapBatches.createBatches(2, 1_000, 1), "broker=1");
+        committed.recordCommit(createHistory(), 1_000);
         assertViolation(() -> committed.checkCommitted(12), "P4", "is not committed");
     }
 

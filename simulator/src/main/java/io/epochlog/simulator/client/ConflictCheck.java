@@ -1,0 +1,95 @@
+package io.epochlog.simulator.client;
+
+import io.epochlog.simulator.check.CommittedLog;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * P4: decides whether INVALID_RECORD is a correct answer to a batch of one producer ID. Each accepted case is a row of
+ * the table in docs/producers.md, and needs its cause both in what the producer sent and in what the log holds.
+ */
+final class ConflictCheck {
+    private final CommittedLog committed;
+    private final Set<SentBatch> sentBatches = new LinkedHashSet<>();
+    private final Set<SentBatch> overtakenBatches = new LinkedHashSet<>();
+
+    /** The producer epochs that continued after a final error, with skipped or reused sequences. */
+    private final Set<Integer> discontinuousEpochs = new LinkedHashSet<>();
+
+    /** One numbering of a batch. A renumbered batch keeps its {@code firstRecordId} and {@code createdMs}. */
+    record SentBatch(long firstRecordId, long createdMs, int epoch, int firstSequence, int recordCount) {
+        boolean reusesSequencesOf(SentBatch other) {
+            return firstRecordId != other.firstRecordId
+                    && epoch == other.epoch
+                    && firstSequence < other.firstSequence + other.recordCount
+                    && other.firstSequence < firstSequence + recordCount;
+        }
+    }
+
+    ConflictCheck(CommittedLog committed) {
+        this.committed = committed;
+    }
+
+    void recordSend(SentBatch batch) {
+        sentBatches.add(batch);
+    }
+
+    /** Notes that a later batch was retried while {@code batch} was unacknowledged, so that a leader may skip it. */
+    void recordOvertaking(SentBatch batch) {
+        overtakenBatches.add(batch);
+        recordDiscontinuity(batch.epoch());
+    }
+
+    void recordDiscontinuity(int epoch) {
+        discontinuousEpochs.add(epoch);
+    }
+
+    /** {@code hasUncommittedTail} means that the leader can hold sent batches that {@code committed} lacks. */
+    boolean isConflictPossible(SentBatch batch, boolean hasUncommittedTail) {
+        boolean skipped = overtakenBatches.contains(batch) && (hasUncommittedTail || hasStoredSuccessor(batch));
+        boolean storedInLowerEpoch = wasSentInLowerEpoch(batch) && (hasUncommittedTail || isStored(batch));
+        return skipped || storedInLowerEpoch || mayPrecedeSkippedSequences(batch) || needsDeletedRecords(batch);
+    }
+
+    private boolean hasStoredSuccessor(SentBatch batch) {
+        return sentBatches.stream().anyMatch(other -> other.firstRecordId() > batch.firstRecordId() && isStored(other));
+    }
+
+    private boolean wasSentInLowerEpoch(SentBatch batch) {
+        return sentBatches.stream()
+                .anyMatch(other -> other.firstRecordId() == batch.firstRecordId() && other.epoch() < batch.epoch());
+    }
+
+    private boolean mayPrecedeSkippedSequences(SentBatch batch) {
+        return sentBatches.stream()
+                .anyMatch(other -> other.epoch() < batch.epoch()
+                        && other.createdMs() >= batch.createdMs()
+                        && isDiscontinuous(other.epoch()));
+    }
+
+    /** Returns whether only a comparison with deleted records could tell if the log has held {@code batch}. */
+    private boolean needsDeletedRecords(SentBatch batch) {
+        if (isDeleted(batch)) {
+            return isDiscontinuous(batch.epoch());
+        }
+        boolean hasRetainedPredecessor = sentBatches.stream()
+                .anyMatch(other -> other.createdMs() < batch.createdMs() && isStored(other) && !isDeleted(other));
+        return sentBatches.stream()
+                .filter(this::isDeleted)
+                .anyMatch(other ->
+                        batch.reusesSequencesOf(other) || (other.epoch() < batch.epoch() && !hasRetainedPredecessor));
+    }
+
+    /** A forced election can remove sequences from any epoch. */
+    private boolean isDiscontinuous(int epoch) {
+        return discontinuousEpochs.contains(epoch) || committed.getForcedEpoch() >= 0;
+    }
+
+    private boolean isStored(SentBatch batch) {
+        return committed.findOffset(batch.firstRecordId()) >= 0;
+    }
+
+    private boolean isDeleted(SentBatch batch) {
+        return isStored(batch) && committed.findOffset(batch.firstRecordId()) < committed.getHighestLogStartOffset();
+    }
+}
