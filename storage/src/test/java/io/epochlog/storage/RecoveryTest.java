@@ -124,6 +124,25 @@ class RecoveryTest {
     }
 
     @Test
+    void unreadableCheckpointIsDamageThatQuarantinesTheSegments() {
+        fixture.appendEpoch(1, 10, 700);
+        fixture.forceCheckpoint();
+        fixture.node.kill();
+        List<String> paths = fixture.disk.listFiles(fixture.featureVersion == FeatureVersion.V1 ? "checkpoint" : "manifest");
+        assertThat(paths).isNotEmpty();
+        paths.forEach(path -> fixture.disk.getReadFaults().addUnreadableRange(path, 0, (int) fixture.disk.getFileSize(path)));
+
+        fixture.openStore();
+        assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isTrue();
+        assertThat(fixture.disk.listFiles("quarantine")).anyMatch(path -> path.endsWith(".segment"));
+        fixture.beginIncarnation();
+        fixture.forceCheckpoint();
+        fixture.disk.getReadFaults().clearUnreadableRanges();
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isFalse();
+    }
+
+    @Test
     void invalidLastFrameIsTornWrite() {
         writeTwoFrames();
         fixture.damageWalFrame(Disk.BLOCK_SIZE);

@@ -141,6 +141,30 @@ final class DamageTest {
         assertThat(scenario.cluster.getCount("storage_repairs_total")).isPositive();
     }
 
+    @Test
+    void repairsDifferentGapBatchesOfAllReplicas() {
+        commitBatches(1);
+        scenario.getNode(C).kill();
+        commitBatches(1);
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.startBrokers(C);
+        scenario.runForMs(2_000);
+        scenario.callController(C, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, C));
+        scenario.startBrokers(A, B);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.commitRecords(C, 1);
+        int batchCount = scenario.readBatches(C).size();
+        restartWithEmptyCaches(REPLICA_IDS);
+        // A gap batch is only a header, so the flipped bit is in the base offset of the next one.
+        REPLICA_IDS.forEach(brokerId -> flipBit(brokerId, Scenario.PARTITION_ID, 1 + (2L * brokerId + 1) * Integer.MAX_VALUE));
+
+        scenario.callController(A, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, C, D)));
+        scenario.waitUntil(() -> scenario.listIsr().contains(D) && scenario.cluster.getCount("storage_repairs_total") >= 3);
+        for (int brokerId : REPLICA_IDS) {
+            assertThat(scenario.readBatches(brokerId)).hasSize(batchCount).isEqualTo(scenario.readBatches(D));
+        }
+    }
+
     private void commitBatches(int batchCount) {
         IntStream.range(0, batchCount).forEach(_ -> scenario.commitRecords(A, 1));
     }
@@ -171,7 +195,7 @@ final class DamageTest {
                 .toList();
     }
 
-    private void flipBit(int brokerId, PartitionId partitionId, int offset) {
+    private void flipBit(int brokerId, PartitionId partitionId, long offset) {
         SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
         for (String path : disk.listFiles("logs")) {
             ByteBuffer content = disk.copyContent(path);

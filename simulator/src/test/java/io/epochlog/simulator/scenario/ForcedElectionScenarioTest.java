@@ -1,5 +1,9 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.PartitionId;
+import java.nio.ByteBuffer;
+import io.epochlog.storage.StorageSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
@@ -176,6 +180,59 @@ final class ForcedElectionScenarioTest {
 
         assertThat(scenario.connectClient(B).findEpochEnd(firstEpoch))
                 .isEqualTo(new LogPosition(firstEpoch, 3).toString());
+    }
+
+    @Test
+    void forcedLeaderWithFullDiskQuarantinesIntoItsReserve() throws IOException {
+        forceElection(2, C, A, B);
+        SimulatedDisk disk = scenario.getNode(B).getDisk();
+        long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+        disk.replaceFile("lost+found", ByteBuffer.allocate(Math.toIntExact(8 * reserveBytes)));
+        disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes / 2);
+
+        forceElection(3, B, C);
+        assertThat(scenario.getNode(B).getMetrics().readGauge("storage_disk_full")).isOne();
+        assertThat(listQuarantinedRanges(B)).containsExactly("[3,8)");
+    }
+
+    @Test
+    void groupResumesAndCommitsAcrossGapInOffsetsLog() {
+        recoverBrokers(C);
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+        PartitionId partitionId = new PartitionId(scenario.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME).id(), 0);
+        List<Integer> replicas = scenario.getImage().findPartition(partitionId).replicas();
+        int survivorId = replicas.getLast();
+        assertThat(connectToCoordinator(survivorId).commitGroupOffset(1)).isEqualTo("committed");
+        scenario.getNode(survivorId).kill();
+        scenario.runForMs(2_000);
+        assertThat(connectToCoordinator(replicas.getFirst()).commitGroupOffset(2)).isEqualTo("committed");
+        replicas.forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.startBrokers(survivorId);
+        scenario.runForMs(2_000);
+        assertThat(scenario.callController(survivorId, new ControllerRequest.ForceElection(partitionId, survivorId)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.cluster.startAllNodes();
+        scenario.runForMs(3_000);
+        assertThat(connectToCoordinator(survivorId).fetchGroupOffset()).isEqualTo("offset=1");
+
+        // The first coordinator failover loads the gap, and the second a log that is compacted past it.
+        for (int lastOffset : List.of(3, 200)) {
+            KafkaTestClient client = connectToCoordinator(A);
+            for (int offset = 3; offset <= lastOffset; offset++) {
+                assertThat(client.commitGroupOffset(offset)).isEqualTo("committed");
+            }
+            scenario.getNode(scenario.connectClient(A).findCoordinatorId()).kill();
+            scenario.cluster.startAllNodes();
+            scenario.runForMs(3_000);
+            assertThat(connectToCoordinator(A).fetchGroupOffset()).isEqualTo("offset=" + lastOffset);
+        }
+        assertThat(scenario.findLog(survivorId, partitionId).getLogStartOffset()).isGreaterThan(GAP_END);
+        assertThat(scenario.cluster.getCount("group_unexpected_errors_total")).isZero();
+    }
+
+    private KafkaTestClient connectToCoordinator(int bootstrapBrokerId) {
+        return scenario.connectClient(scenario.connectClient(bootstrapBrokerId).findCoordinatorId());
     }
 
     private void fetchUntilNextEpoch(KafkaTestClient client) {

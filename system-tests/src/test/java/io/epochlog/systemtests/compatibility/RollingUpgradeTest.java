@@ -1,5 +1,16 @@
 package io.epochlog.systemtests.compatibility;
 
+import io.epochlog.systemtests.fixture.WireClient;
+import io.epochlog.launcher.NodeSpec;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import java.util.UUID;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +38,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class RollingUpgradeTest {
     private static final List<Integer> NODE_IDS = List.of(1000, 1001, 1002, 0, 1, 2);
     private static final String BULK_TOPIC = "bulk";
+    private static final TopicPartition SKIPPED = new TopicPartition("skipped", 0);
 
     private final SelectedRelease program = new SelectedRelease();
 
@@ -49,7 +61,9 @@ class RollingUpgradeTest {
     void rollsBackBeforeFinalization() throws Exception {
         try (VerifiedLoad load = new VerifiedLoad(fixture)) {
             restartNodes(load, Release.CURRENT, NODE_IDS);
+            storeSnapshotWithSkippedSequences();
             restartNodes(load, Release.PREVIOUS, NODE_IDS);
+            assertThat(produceSequences(6, 5)).containsExactly(2L, 1L);
             verifyCluster(load);
         }
     }
@@ -90,6 +104,37 @@ class RollingUpgradeTest {
             cluster.startCluster();
             verifyCluster(load);
         }
+    }
+
+    /** The previous release never skips sequences, and must ignore the flag that a producer snapshot has for that. */
+    private void storeSnapshotWithSkippedSequences() throws Exception {
+        fixture.getClients().createTopic(SKIPPED.topic(), 1);
+        assertThat(produceSequences(0, 5, 5)).containsExactly(0L, -1L, 1L);
+        Uuid topicId;
+        try (Admin admin = cluster.createAdmin()) {
+            admin.deleteRecords(Map.of(SKIPPED, RecordsToDelete.beforeOffset(2))).all().get();
+            topicId = admin.describeTopics(List.of(SKIPPED.topic())).allTopicNames().get().get(SKIPPED.topic()).topicId();
+        }
+        appendAndReadBulkRecords();
+        String prefix = new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()).toString();
+        for (NodeSpec broker : cluster.getBrokers()) {
+            File logDirectory = cluster.getDirectory().getDataDirectory(broker.id()).resolve("logs").toFile();
+            ClusterControl.waitUntil(broker + " has a producer snapshot",
+                () -> logDirectory.list((_, name) -> name.startsWith(prefix) && name.endsWith(".producers")).length > 0);
+        }
+    }
+
+    /** Sends one record for each sequence on one connection, and returns each offset, or -1 for an error. */
+    private List<Long> produceSequences(int... sequences) throws Exception {
+        control.waitForPreferredLeaders(SKIPPED.topic());
+        List<Long> offsets = new ArrayList<>();
+        try (WireClient client = WireClient.connectToLeader(fixture.getClients(), SKIPPED)) {
+            for (int sequence : sequences) {
+                MemoryRecords batch = MemoryRecords.withIdempotentRecords(Compression.NONE, 1L << 40, (short) 0, sequence, new SimpleRecord(1, new byte[1]));
+                offsets.add(client.produceBatches(SKIPPED, batch.buffer()).baseOffset());
+            }
+        }
+        return offsets;
     }
 
     private void restartNodes(VerifiedLoad load, Release release, List<Integer> nodeIds) throws Exception {

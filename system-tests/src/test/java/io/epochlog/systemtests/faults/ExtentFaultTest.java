@@ -1,5 +1,10 @@
 package io.epochlog.systemtests.faults;
 
+import java.util.regex.Pattern;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.LocalCluster;
@@ -67,6 +72,28 @@ class ExtentFaultTest {
                 .as("indexes of changed records")
                 .isEmpty();
         CLUSTER.runCommand("cluster", "verify").assertSuccess();
+        checkDumpOfQuarantinedExtent(cluster);
+    }
+
+    /** A broker that has lost both manifests quarantines its extents, which have holes where the deleted topic was. */
+    private static void checkDumpOfQuarantinedExtent(LocalCluster cluster) throws IOException {
+        Path dataDirectory = cluster.getDirectory().getDataDirectory(0);
+        cluster.killNode(0);
+        Files.delete(dataDirectory.resolve("manifest.0"));
+        Files.delete(dataDirectory.resolve("manifest.1"));
+        cluster.startCluster();
+        cluster.waitUntilHealthy();
+        try (Stream<Path> files = Files.list(dataDirectory.resolve("quarantine"))) {
+            Path extent = files.filter(file -> file.toString().endsWith(".extent")).min(Comparator.naturalOrder()).orElseThrow();
+            String output = TestProcess.createEpochlog("log", "dump", "--quarantine", extent.toString(), "--records").run().assertSuccess().output();
+            List<Integer> indexes = Pattern.compile("( {5}[ \\d-]{3}\\d);(?:\\1;){" + (VALUE_BYTES / 10 - 1) + "}+")
+                    .matcher(output)
+                    .results()
+                    .map(match -> Integer.valueOf(match.group(1).strip()))
+                    .toList();
+            assertThat(indexes).hasSizeGreaterThan(20);
+            assertThat(indexes).isEqualTo(IntStream.range(0, indexes.size()).mapToObj(index -> indexes.getFirst() + index).toList());
+        }
     }
 
     private static String createValue(int index) {

@@ -57,6 +57,17 @@ class OutageTest {
                 .doesNotContain("under-replicated");
     }
 
+    /** A restarted broker has no block of producer IDs, and gets none while a majority of brokers is down. */
+    @Test
+    void produceCommandTimesOutWithoutProducerId() throws Exception {
+        String topic = fixture.getClients().createTopic("events", 1);
+        fixture.allowStoppedNodes();
+        control.killTogether(BROKER_IDS);
+        control.startBroker(0);
+
+        fixture.createCommand("produce", topic, "--timeout", "4s").setInput("a\n").run().assertFailure("the producer may lack an ID");
+    }
+
     @Test
     void reportsPartitionBelowItsMinimumIsrAsUnavailable() throws Exception {
         fixture.getClients().createTopic("strict", 1, Map.of("min.insync.replicas", "3"));

@@ -16,7 +16,8 @@ import java.util.Map;
  * timeouts, and every reader must receive each record exactly once. Confined to the test's thread.
  */
 public final class RecordedLoad implements Closeable {
-    private static final int RECORDS_PER_SECOND = 200;
+    /** 200 for each producer, so that each has several requests in flight. */
+    private static final int RECORDS_PER_SECOND = 800;
     /** The default request timeout and a failover. */
     private static final long MAX_STALL_MS = 35_000;
 
