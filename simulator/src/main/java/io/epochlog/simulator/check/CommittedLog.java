@@ -67,6 +67,11 @@ public final class CommittedLog {
         return offsetsByRecordId.getOrDefault(recordId, -1L);
     }
 
+    /** A record becomes known once a replica's cache, an acknowledgement or a fetch shows it committed. */
+    public boolean knowsAllRecordsBelow(long offset) {
+        return offset <= endOffset && recordIdsByOffset.size() + countGapOffsets() >= endOffset;
+    }
+
     public int getForcedEpoch() {
         return forcedEpoch;
     }
@@ -185,7 +190,7 @@ public final class CommittedLog {
 
     /** Checks an acknowledgement without an offset (P4). */
     public void checkCommitted(long recordId) {
-        if (!offsetsByRecordId.containsKey(recordId) && recordIdsByOffset.size() + countGapOffsets() >= endOffset) {
+        if (!offsetsByRecordId.containsKey(recordId) && knowsAllRecordsBelow(endOffset)) {
             throw createViolation(
                     "P4", "record=" + recordId + " was acknowledged as a duplicate, but is not committed");
         }

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import java.util.stream.Collectors;
 import io.epochlog.simulator.check.CommittedLog;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -9,6 +10,8 @@ import java.util.Set;
  * the table in docs/producers.md, and needs its cause both in what the producer sent and in what the log holds.
  */
 final class ConflictCheck {
+    private static final int DESCRIBED_BATCH_COUNT = 24;
+
     private final CommittedLog committed;
     private final Set<SentBatch> sentBatches = new LinkedHashSet<>();
     private final Set<SentBatch> overtakenBatches = new LinkedHashSet<>();
@@ -44,11 +47,20 @@ final class ConflictCheck {
         discontinuousEpochs.add(epoch);
     }
 
-    /** {@code hasUncommittedTail} means that the leader can hold sent batches that {@code committed} lacks. */
-    boolean isConflictPossible(SentBatch batch, boolean hasUncommittedTail) {
-        boolean skipped = overtakenBatches.contains(batch) && (hasUncommittedTail || hasStoredSuccessor(batch));
-        boolean storedInLowerEpoch = wasSentInLowerEpoch(batch) && (hasUncommittedTail || isStored(batch));
+    /** {@code hasUnknownRecords} means that the leader can hold sent batches that {@code committed} lacks. */
+    boolean isConflictPossible(SentBatch batch, boolean hasUnknownRecords) {
+        boolean skipped = overtakenBatches.contains(batch) && (hasUnknownRecords || hasStoredSuccessor(batch));
+        boolean storedInLowerEpoch = wasSentInLowerEpoch(batch) && (hasUnknownRecords || isStored(batch));
         return skipped || storedInLowerEpoch || mayPrecedeSkippedSequences(batch) || needsDeletedRecords(batch);
+    }
+
+    /** Lists the latest batches with their committed offsets, for the report of a violation. */
+    String describeBatches() {
+        return "logStartOffset=" + committed.getHighestLogStartOffset()
+                + sentBatches.stream()
+                        .skip(Math.max(0, sentBatches.size() - DESCRIBED_BATCH_COUNT))
+                        .map(batch -> "%n  %s offset=%d".formatted(batch, committed.findOffset(batch.firstRecordId())))
+                        .collect(Collectors.joining());
     }
 
     private boolean hasStoredSuccessor(SentBatch batch) {

@@ -258,7 +258,7 @@ public final class ProducerActor extends ClientActor {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
                 case INVALID_RECORD ->
                     conflicts.isConflictPossible(
-                            numbering, leaderLog == null || leaderLog.getLogEndOffset() > leaderLog.getHighWatermark());
+                            numbering, leaderLog == null || leaderLog.getLogEndOffset() > leaderLog.getHighWatermark() || !committed.knowsAllRecordsBelow(leaderLog.getLogEndOffset()));
                 default -> false;
             };
         }
@@ -298,8 +298,8 @@ public final class ProducerActor extends ClientActor {
                     && !batch.canFailWith(error, broker.findLog(partitionId))) {
                 throw committed.createViolation(
                         "P4",
-                        "error=" + error + " for sequence=" + batch.firstSequence + " of " + ProducerActor.this
-                                + " makes stock clients renumber their batches");
+                        "error=" + error + " for " + batch.numbering + " of " + ProducerActor.this
+                                + " makes stock clients renumber their batches; " + conflicts.describeBatches());
             }
         }
 
