@@ -48,10 +48,12 @@ final class BarrierTracker {
         batch.addBarrier();
         ControllerReply reply = operation.get();
         if (request instanceof ControllerRequest.DeclareLost declare) {
+            addAllBrokersIfNoMembers(batch);
             removeMembers(batch, brokerId -> brokerId == declare.broker().brokerId());
             return reply;
         }
         if (request instanceof ControllerRequest.ForceElection) {
+            addAllBrokersIfNoMembers(batch);
             prepareForcedElection(batch);
         }
         if (!hasLiveMajority(batch.getImage()) || pendingReplies.size() >= MAX_PENDING_REPLIES) {
@@ -135,6 +137,14 @@ final class BarrierTracker {
         }
     }
 
+    /** Lets an operator remove brokers that failed before the first majority formed, and that would prevent it. */
+    private static void addAllBrokersIfNoMembers(WriteBatch batch) {
+        MetadataHistory history = batch.getImage().getHistory();
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2 && history.quorum().equals(BrokerQuorum.EMPTY)) {
+            putQuorum(batch, new BrokerQuorum(listEligibleIds(batch), List.of(), history.lastBarrier()));
+        }
+    }
+
     private static void removeMembers(WriteBatch batch, IntPredicate isLost) {
         putQuorum(batch, batch.getImage().getHistory().quorum().removeMembers(isLost));
     }
@@ -186,16 +196,16 @@ final class BarrierTracker {
             return;
         }
         Set<Integer> currentIds = new HashSet<>(quorum.memberIds());
-        List<Integer> memberIds = batch.getImage().getBrokers().stream()
-                .map(broker -> broker.identity().brokerId())
+        List<Integer> memberIds = listEligibleIds(batch).stream()
                 .filter(brokerId -> currentIds.contains(brokerId)
                         || (confirmingIds.contains(brokerId) && isLive(batch.getImage(), brokerId)))
-                .filter(brokerId -> !batch.getState().getEvidence(brokerId).decommissioning())
                 .toList();
-        // The first members overlap with no earlier majority, so they must be a majority of the brokers.
-        long liveCount =
-                batch.getImage().getBrokers().stream().filter(BrokerState::live).count();
-        if (currentIds.isEmpty() && 2L * memberIds.size() <= liveCount) {
+        // The first members overlap with no earlier majority, so they must be a majority of the brokers, live or not.
+        // Once an operator has removed every member, only the live brokers count.
+        long candidateCount = listEligibleIds(batch).stream()
+                .filter(brokerId -> quorum.equals(BrokerQuorum.EMPTY) || isLive(batch.getImage(), brokerId))
+                .count();
+        if (currentIds.isEmpty() && 2L * memberIds.size() <= candidateCount) {
             return;
         }
         if (memberIds.isEmpty() || memberIds.equals(quorum.memberIds())) {
@@ -209,6 +219,13 @@ final class BarrierTracker {
                             quorum.memberIds(),
                             batch.getImage().getHistory().lastBarrier()));
         }
+    }
+
+    private static List<Integer> listEligibleIds(WriteBatch batch) {
+        return batch.getImage().getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .filter(brokerId -> !batch.getState().getEvidence(brokerId).decommissioning())
+                .toList();
     }
 
     private record PendingReply(long barrier, Runnable sender) {}

@@ -57,7 +57,7 @@ public final class ControllerNode {
         this.settings = settings;
         controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
-        guard = new DescentGuard(reports, () -> state);
+        guard = new DescentGuard(reports, () -> state, runtime.loop()::getMonotonicMs);
         controlService = new ControlService(settings, deltaLog, reports, this::handleReport);
         metadataService = new MetadataService(
                 runtime,

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import java.util.function.LongSupplier;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
@@ -21,13 +22,20 @@ final class DescentGuard {
     private static final Logger LOG = LoggerFactory.getLogger(DescentGuard.class);
     private static final String REMEDY = "stop all controllers and run 'epochlog cluster recover'";
 
+    /** Running brokers connect several times within this time after a controller's start. */
+    private static final long CLUSTER_CREATION_DELAY_MS = 500;
+
+    private final LongSupplier monotonicClockMs;
+    private final long startMs;
     private final BrokerReports reports;
     private final Supplier<ControllerState> committedState;
     private boolean confirmed;
     /** At feature version 1 the log cannot hold the halt, which then lasts until this process ends. */
     private @Nullable String localHaltReason;
 
-    DescentGuard(BrokerReports reports, Supplier<ControllerState> committedState) {
+    DescentGuard(BrokerReports reports, Supplier<ControllerState> committedState, LongSupplier monotonicClockMs) {
+        this.monotonicClockMs = monotonicClockMs;
+        startMs = monotonicClockMs.getAsLong();
         this.reports = reports;
         this.committedState = committedState;
     }
@@ -107,6 +115,8 @@ final class DescentGuard {
                     + member.getValue().clusterId() + "; " + REMEDY
                     + ", or give that broker an empty data directory if this cluster is new";
         }
-        return reports.selectReports(_ -> true).isEmpty() ? "the controllers wait for the first broker" : null;
+        // A broker with an emptied disk looks like the first of a new cluster, and can connect before the others.
+        return reports.selectReports(_ -> true).isEmpty() || monotonicClockMs.getAsLong() - startMs < CLUSTER_CREATION_DELAY_MS
+                ? "the controllers wait for the first brokers" : null;
     }
 }

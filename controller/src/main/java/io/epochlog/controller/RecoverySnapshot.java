@@ -25,16 +25,18 @@ public final class RecoverySnapshot {
 
     private final List<ControllerRecord> records = new ArrayList<>();
     private final int generation;
+    private final List<Integer> brokerIds;
     private final Set<Integer> lostBrokerIds;
 
-    private RecoverySnapshot(int generation, Set<Integer> lostBrokerIds) {
+    private RecoverySnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
+        brokerIds = image.getBrokers().stream().map(broker -> broker.identity().brokerId()).toList();
         this.generation = generation;
         this.lostBrokerIds = lostBrokerIds;
     }
 
     /** Returns a snapshot of the metadata log. */
     public static ByteBuffer encodeSnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
-        RecoverySnapshot snapshot = new RecoverySnapshot(generation, lostBrokerIds);
+        RecoverySnapshot snapshot = new RecoverySnapshot(image, generation, lostBrokerIds);
         image.toRecords().forEach(snapshot::convertRecord);
         snapshot.records.add(new ControllerRecord.SetNextProducerId(Generations.getFirstProducerId(generation)));
         snapshot.records.add(new ControllerRecord.SetFirstEpoch(Generations.getFirstEpoch(generation)));
@@ -48,7 +50,7 @@ public final class RecoverySnapshot {
             case MetadataRecord.SetBarriers _ ->
                 changeImage(new MetadataRecord.SetBarriers(Generations.getFirstIndex(generation), 0));
             case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) ->
-                changeImage(new MetadataRecord.SetBrokerQuorum(quorum.removeMembers(lostBrokerIds::contains)));
+                changeImage(new MetadataRecord.SetBrokerQuorum(quorum.withDefaultMembers(brokerIds).removeMembers(lostBrokerIds::contains)));
             case MetadataRecord.PutBroker(BrokerState broker) -> convertBroker(broker);
             case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState partition) ->
                 convertPartition(partitionId, partition);

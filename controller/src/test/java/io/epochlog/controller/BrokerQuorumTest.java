@@ -64,6 +64,21 @@ class BrokerQuorumTest {
     }
 
     @Test
+    void firstMembersAreAMajorityOfAllBrokersUnlessOthersAreDeclaredLost() {
+        cluster = new TestCluster(1, 3, ControllerSettings.DEFAULTS.withInitialFeatureVersion(FeatureVersion.V1));
+        cluster.runForMs(500);
+        List.of(1, 2).forEach(id -> cluster.simulation.getNode(id).stallLoops("metadata", 60_000));
+        cluster.sendRequest(new ControllerRequest.FinalizeUpgrade());
+        cluster.killBrokers(1, 2);
+        assertThat(cluster.getImage().getFeatureVersion()).isEqualTo(FeatureVersion.V2);
+        assertThat(listMemberIds()).isEmpty();
+
+        List.of(1, 2).forEach(id -> cluster.sendRequest(new ControllerRequest.DeclareLost(new BrokerIncarnation(id, 1))));
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
+        assertThat(listMemberIds()).containsExactly(3);
+    }
+
+    @Test
     void controllerFailoverNeedsNoMajorityOfBrokers() {
         cluster.killBrokers(1, 2);
         for (int count = 0; count < 6; count++) {

@@ -38,6 +38,11 @@ public record BrokerQuorum(List<Integer> memberIds, List<Integer> previousMember
                 .toList();
     }
 
+    /** Returns this quorum or, before the first members have joined, one of all {@code brokerIds}. */
+    public BrokerQuorum withDefaultMembers(List<Integer> brokerIds) {
+        return memberIds.isEmpty() ? new BrokerQuorum(brokerIds, List.of(), barrier) : this;
+    }
+
     /** Removes members at once, which is safe only if their disks take part in no recovery. */
     public BrokerQuorum removeMembers(IntPredicate isLost) {
         return new BrokerQuorum(

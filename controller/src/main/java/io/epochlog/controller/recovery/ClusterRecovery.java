@@ -220,10 +220,7 @@ public final class ClusterRecovery {
             throw new OperatorException(
                     "--lost-brokers=" + options.lostBrokerIds() + " are not all among brokers " + brokerIds);
         }
-        BrokerQuorum recorded = selectNewest().getValue().quorum();
-        BrokerQuorum quorum = (recorded.memberIds().isEmpty()
-                        ? new BrokerQuorum(List.copyOf(brokerIds), List.of(), 0)
-                        : recorded)
+        BrokerQuorum quorum = selectNewest().getValue().quorum().withDefaultMembers(List.copyOf(brokerIds))
                 .removeMembers(options.lostBrokerIds()::contains);
         if (!quorum.hasMajority(storedImages::containsKey)) {
             throw new OperatorException(

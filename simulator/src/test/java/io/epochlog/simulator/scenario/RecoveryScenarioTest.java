@@ -234,6 +234,19 @@ final class RecoveryScenarioTest {
     }
 
     @Test
+    void emptiedBrokerThatConnectsFirstCreatesNoClusterOnEmptyControllers() {
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.cluster.restoreControllers(Map.of());
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).pause());
+        startNodes(scenario.cluster.listNodeIds());
+        scenario.runForMs(250);
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).resume());
+
+        assertInactive("have no metadata", "epochlog cluster recover");
+    }
+
+    @Test
     void recoveredIsrIsNotTrustedAndAllReplicasButOneSuffice() {
         scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
         stallMetadataWrites(3, 4);
