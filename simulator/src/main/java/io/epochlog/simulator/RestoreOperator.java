@@ -36,6 +36,7 @@ final class RestoreOperator {
     private final Set<String> acknowledgedUserNames = new TreeSet<>();
     private @Nullable CompletableFuture<ClusterRecovery.Result> attempt;
     private int recoveringId;
+    private int recoveredGeneration;
     private boolean restored;
     private long faultsEndMs = Long.MAX_VALUE;
 
@@ -137,12 +138,13 @@ final class RestoreOperator {
     private void pollCluster() {
         simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
         if (attempt == null) {
-            if ((restored || isConfirmationOverdue()) && cluster.findInactiveReason() != null) {
+            if ((restored || isRecoveredLogLost() || isConfirmationOverdue()) && cluster.findInactiveReason() != null) {
                 restored = true;
                 startAttempt();
             }
         } else if (attempt.state() == Future.State.SUCCESS) {
             checkUsers(attempt.resultNow().image());
+            recoveredGeneration = attempt.resultNow().generation();
             attempt = null;
             restored = false;
             cluster.endRecovery();
@@ -159,6 +161,13 @@ final class RestoreOperator {
                 recoveringId,
                 isConfirmationOverdue() && random.nextBoolean() ? Set.of(pickBrokerId()) : Set.of(),
                 QUERY_TIMEOUT_MS);
+    }
+
+    /** Until the controllers have replicated the recovered log, a fault of one disk can destroy it. */
+    private boolean isRecoveredLogLost() {
+        String reason = String.valueOf(cluster.findInactiveReason());
+        return cluster.getImage().getGeneration() < recoveredGeneration
+                && (reason.contains("are halted") || reason.contains("have no metadata"));
     }
 
     /** Without a forced election, controllers that only restarted must become active without an operator. */

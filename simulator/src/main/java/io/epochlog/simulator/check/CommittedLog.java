@@ -69,7 +69,7 @@ public final class CommittedLog {
 
     /** A record becomes known once a replica's cache, an acknowledgement or a fetch shows it committed. */
     public boolean knowsAllRecordsBelow(long offset) {
-        return offset <= endOffset && recordIdsByOffset.size() + countGapOffsets() >= endOffset;
+        return recordIdsByOffset.headMap(offset).size() + countGapOffsetsBelow(offset) >= offset;
     }
 
     public int getForcedEpoch() {
@@ -200,10 +200,10 @@ public final class CommittedLog {
         return new PromiseViolation(promise, partitionId, detail);
     }
 
-    private long countGapOffsets() {
-        return batchesByOffset.entrySet().stream()
+    private long countGapOffsetsBelow(long offset) {
+        return batchesByOffset.headMap(offset).entrySet().stream()
                 .filter(entry -> !entry.getValue().hasRecords())
-                .mapToLong(entry -> entry.getValue().endOffset() - entry.getKey())
+                .mapToLong(entry -> Math.min(offset, entry.getValue().endOffset()) - entry.getKey())
                 .sum();
     }
 

@@ -84,10 +84,15 @@ final class ConflictCheck {
         if (isDeleted(batch)) {
             return isDiscontinuous(batch.epoch());
         }
+        // Retention can delete a record in the step in which it commits, before any checker has read it.
+        boolean hasUnknownDeletions = !committed.knowsAllRecordsBelow(committed.getHighestLogStartOffset());
+        if (hasUnknownDeletions && !isStored(batch) && isDiscontinuous(batch.epoch())) {
+            return true;
+        }
         boolean hasRetainedPredecessor = sentBatches.stream()
                 .anyMatch(other -> other.createdMs() < batch.createdMs() && isStored(other) && !isDeleted(other));
         return sentBatches.stream()
-                .filter(this::isDeleted)
+                .filter(other -> isStored(other) ? isDeleted(other) : hasUnknownDeletions)
                 .anyMatch(other ->
                         batch.reusesSequencesOf(other) || (other.epoch() < batch.epoch() && !hasRetainedPredecessor));
     }

@@ -84,8 +84,9 @@ class ExtentFaultTest {
         cluster.startCluster();
         cluster.waitUntilHealthy();
         try (Stream<Path> files = Files.list(dataDirectory.resolve("quarantine"))) {
-            Path extent = files.filter(file -> file.toString().endsWith(".extent")).min(Comparator.naturalOrder()).orElseThrow();
-            String output = TestProcess.createEpochlog("log", "dump", "--quarantine", extent.toString(), "--records").run().assertSuccess().output();
+            Path extent = files.filter(file -> file.toString().endsWith(".extent")).max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+            // The command reports the batches in the holes as damaged.
+            String output = TestProcess.createEpochlog("log", "dump", "--quarantine", extent.toString(), "--records").run().assertExitCode(1).output();
             List<Integer> indexes = Pattern.compile("( {5}[ \\d-]{3}\\d);(?:\\1;){" + (VALUE_BYTES / 10 - 1) + "}+")
                     .matcher(output)
                     .results()
