@@ -146,11 +146,11 @@ final class ReplicaSet {
         }
         replica.closeRole(state.epoch());
         if (!replica.isRewriting()) {
-            beginRole(replica, topic, state);
+            beginRole(replica, state);
         }
     }
 
-    private void beginRole(Replica replica, Topic topic, PartitionState state) {
+    private void beginRole(Replica replica, PartitionState state) {
         BrokerIncarnation leaderIdentity = state.leader();
         if (!isAssignedHere(state)) {
             truncateToLineage(

@@ -43,6 +43,9 @@ final class RetryState {
     /** The checksums of the batches that failed with {@code lastPossibleMatch}. */
     private final Set<Integer> failedChecksums = new HashSet<>();
 
+    /** The highest producer epoch of a possibly renumbered batch. */
+    private short highestPossibleEpoch;
+
     private @Nullable BatchMatch lastPossibleMatch;
     private boolean sequenceReused;
     private @Nullable ProducerBatch oversizedBatch;
@@ -115,8 +118,15 @@ final class RetryState {
         }
     }
 
-    /** Returns false, and adds nothing, if enough other batches have failed with this match. */
-    boolean addPossiblyRenumbered(BatchMatch match, int checksum) {
+    /**
+     * Returns false, and adds nothing, if enough other batches have failed with this match. A delayed copy from an epoch
+     * that the client has left precedes those failures, so they do not show that it is new.
+     */
+    boolean addPossiblyRenumbered(BatchMatch match, short epoch, int checksum) {
+        if (epoch < highestPossibleEpoch) {
+            return true;
+        }
+        highestPossibleEpoch = epoch;
         if (!match.equals(lastPossibleMatch)) {
             lastPossibleMatch = match;
             failedChecksums.clear();

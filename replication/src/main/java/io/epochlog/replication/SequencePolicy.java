@@ -145,7 +145,7 @@ final class SequencePolicy {
             case BatchMatch.PossiblyRenumbered _ ->
                 attempt.state()
                                 .addPossiblyRenumbered(
-                                        match,
+                                        match, attempt.header().epoch(),
                                         BatchHeader.getChecksum(
                                                 attempt.waiting().bytes()))
                         ? failBatch(attempt, Status.CONFLICT)

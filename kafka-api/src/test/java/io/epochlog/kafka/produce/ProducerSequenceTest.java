@@ -314,6 +314,17 @@ class ProducerSequenceTest {
     }
 
     @Test
+    void failsDelayedCopyOfRenumberedBatchAfterTheLastBoundedFailure() {
+        assertResult(0, 0, "a", "0");
+        deleteAllRecords();
+        for (int epoch = 2; epoch <= 9; epoch++) {
+            assertResult(epoch, 0, "b", FAIL);
+        }
+        reconnectClient();
+        assertResult(1, 0, "a", FAIL);
+    }
+
+    @Test
     void boundsFailuresOfPossiblyRenumberedBatchesAcrossElections() {
         assertResults(0, 2, "c", RETRY, "0");
         for (int epoch = 1; epoch <= 16; epoch++) {
