@@ -140,7 +140,8 @@ final class BarrierTracker {
     /** Lets an operator remove brokers that failed before the first majority formed, and that would prevent it. */
     private static void addAllBrokersIfNoMembers(WriteBatch batch) {
         MetadataHistory history = batch.getImage().getHistory();
-        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2 && history.quorum().equals(BrokerQuorum.EMPTY)) {
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2
+                && history.quorum().equals(BrokerQuorum.EMPTY)) {
             putQuorum(batch, new BrokerQuorum(listEligibleIds(batch), List.of(), history.lastBarrier()));
         }
     }

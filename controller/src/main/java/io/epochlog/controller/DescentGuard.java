@@ -1,6 +1,5 @@
 package io.epochlog.controller;
 
-import java.util.function.LongSupplier;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
@@ -9,6 +8,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +69,9 @@ final class DescentGuard {
         }
         BrokerQuorum quorum = image.getHistory().quorum();
         Set<Integer> confirmingIds = reports.selectConfirmations(image).keySet();
-        Set<Integer> emptyDiskIds = reports.selectReports(report -> report.persistedBarrier() == MetadataReport.NO_IMAGE).keySet();
+        Set<Integer> emptyDiskIds = reports.selectReports(
+                        report -> report.persistedBarrier() == MetadataReport.NO_IMAGE)
+                .keySet();
         return quorum.isConfirmedBy(confirmingIds::contains, emptyDiskIds::contains)
                 ? null
                 : "all controllers have restarted, and wait until a majority of brokers " + quorum.listBrokerIds()
@@ -116,7 +118,9 @@ final class DescentGuard {
                     + ", or give that broker an empty data directory if this cluster is new";
         }
         // A broker with an emptied disk looks like the first of a new cluster, and can connect before the others.
-        return reports.selectReports(_ -> true).isEmpty() || monotonicClockMs.getAsLong() - startMs < CLUSTER_CREATION_DELAY_MS
-                ? "the controllers wait for the first brokers" : null;
+        return reports.selectReports(_ -> true).isEmpty()
+                        || monotonicClockMs.getAsLong() - startMs < CLUSTER_CREATION_DELAY_MS
+                ? "the controllers wait for the first brokers"
+                : null;
     }
 }

@@ -29,7 +29,9 @@ public final class RecoverySnapshot {
     private final Set<Integer> lostBrokerIds;
 
     private RecoverySnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
-        brokerIds = image.getBrokers().stream().map(broker -> broker.identity().brokerId()).toList();
+        brokerIds = image.getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .toList();
         this.generation = generation;
         this.lostBrokerIds = lostBrokerIds;
     }
@@ -50,7 +52,8 @@ public final class RecoverySnapshot {
             case MetadataRecord.SetBarriers _ ->
                 changeImage(new MetadataRecord.SetBarriers(Generations.getFirstIndex(generation), 0));
             case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) ->
-                changeImage(new MetadataRecord.SetBrokerQuorum(quorum.withDefaultMembers(brokerIds).removeMembers(lostBrokerIds::contains)));
+                changeImage(new MetadataRecord.SetBrokerQuorum(
+                        quorum.withDefaultMembers(brokerIds).removeMembers(lostBrokerIds::contains)));
             case MetadataRecord.PutBroker(BrokerState broker) -> convertBroker(broker);
             case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState partition) ->
                 convertPartition(partitionId, partition);

@@ -73,7 +73,8 @@ class BrokerQuorumTest {
         assertThat(cluster.getImage().getFeatureVersion()).isEqualTo(FeatureVersion.V2);
         assertThat(listMemberIds()).isEmpty();
 
-        List.of(1, 2).forEach(id -> cluster.sendRequest(new ControllerRequest.DeclareLost(new BrokerIncarnation(id, 1))));
+        List.of(1, 2)
+                .forEach(id -> cluster.sendRequest(new ControllerRequest.DeclareLost(new BrokerIncarnation(id, 1))));
         assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
         assertThat(listMemberIds()).containsExactly(3);
     }

@@ -1,19 +1,19 @@
 package io.epochlog.kafka;
 
-import org.apache.kafka.common.protocol.Errors;
-import io.epochlog.kafka.session.Exchange;
-import java.util.function.Consumer;
-import java.util.List;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,13 @@ final class CommittedEpochCheck {
 
     private final BrokerContext context;
 
-    private record Position(String groupId, String topicName, Uuid topicId, int partitionIndex, int epoch, Consumer<Short> errorSetter) {}
+    private record Position(
+            String groupId,
+            String topicName,
+            Uuid topicId,
+            int partitionIndex,
+            int epoch,
+            Consumer<Short> errorSetter) {}
 
     CommittedEpochCheck(BrokerContext context) {
         this.context = context;
@@ -34,27 +40,36 @@ final class CommittedEpochCheck {
 
     /** Listings of all partitions stay complete: consumers name theirs, and an operator needs the offset to reset it. */
     void sendCheckedResponse(Exchange exchange, OffsetFetchRequestData request, OffsetFetchResponseData response) {
-        List<Position> suspectPositions = streamPositions(request, response).filter(position -> describeProblem(position) != null).toList();
+        List<Position> suspectPositions = streamPositions(request, response)
+                .filter(position -> describeProblem(position) != null)
+                .toList();
         if (suspectPositions.isEmpty()) {
             exchange.sendResponse(response);
             return;
         }
-        boolean namesPartitions = request.topics() != null && request.groups().stream().allMatch(group -> group.topics() != null);
+        boolean namesPartitions =
+                request.topics() != null && request.groups().stream().allMatch(group -> group.topics() != null);
         context.refresher().refreshImage(imageCurrent -> {
             if (imageCurrent) {
-                reportPositions(suspectPositions, namesPartitions && exchange.getVersion() >= FIRST_VERSION_WITH_EPOCHS);
+                reportPositions(
+                        suspectPositions, namesPartitions && exchange.getVersion() >= FIRST_VERSION_WITH_EPOCHS);
             }
             exchange.sendResponse(response);
         });
     }
 
     private void reportPositions(List<Position> suspectPositions, boolean refused) {
-        List<Position> positions = suspectPositions.stream().filter(position -> describeProblem(position) != null).toList();
+        List<Position> positions = suspectPositions.stream()
+                .filter(position -> describeProblem(position) != null)
+                .toList();
         if (refused) {
             positions.forEach(position -> position.errorSetter().accept(Errors.UNKNOWN_LEADER_EPOCH.code()));
         }
         if (!positions.isEmpty()) {
-            context.refusals().recordRefusal(RefusalLog.Kind.UNKNOWN_COMMITTED_EPOCH, () -> String.valueOf(describeProblem(positions.getFirst())));
+            context.refusals()
+                    .recordRefusal(
+                            RefusalLog.Kind.UNKNOWN_COMMITTED_EPOCH,
+                            () -> String.valueOf(describeProblem(positions.getFirst())));
         }
     }
 
@@ -66,7 +81,8 @@ final class CommittedEpochCheck {
                                 topic.name(),
                                 Uuid.ZERO_UUID,
                                 partition.partitionIndex(),
-                                partition.committedLeaderEpoch(), partition::setErrorCode)));
+                                partition.committedLeaderEpoch(),
+                                partition::setErrorCode)));
         Stream<Position> severalGroups = response.groups().stream()
                 .flatMap(group -> group.topics().stream()
                         .flatMap(topic -> topic.partitions().stream()
@@ -75,7 +91,8 @@ final class CommittedEpochCheck {
                                         topic.name(),
                                         topic.topicId(),
                                         partition.partitionIndex(),
-                                        partition.committedLeaderEpoch(), partition::setErrorCode))));
+                                        partition.committedLeaderEpoch(),
+                                        partition::setErrorCode))));
         return Stream.concat(singleGroup, severalGroups);
     }
 

@@ -67,8 +67,8 @@ final class GroupHandler implements RequestDecoder {
                             && response instanceof OffsetFetchResponseData offsets) {
                         new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
                     } else {
-                    exchange.sendResponse(response);
-}
+                        exchange.sendResponse(response);
+                    }
                 });
     }
 }

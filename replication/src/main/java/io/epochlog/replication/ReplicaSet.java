@@ -193,7 +193,8 @@ final class ReplicaSet {
     private void beginLeadership(Replica replica) {
         PartitionId partitionId = replica.getLog().getPartitionId();
         Topic topic = Objects.requireNonNull(context.controller().getImage().findTopic(partitionId.topicId()));
-        Leader leader = leaders.addLeader(replica.getLog(), topic, topic.partitions().get(partitionId.index()));
+        Leader leader =
+                leaders.addLeader(replica.getLog(), topic, topic.partitions().get(partitionId.index()));
         replica.beginRole(leader);
         leadershipListener.accept(leader);
     }

@@ -145,7 +145,8 @@ final class SequencePolicy {
             case BatchMatch.PossiblyRenumbered _ ->
                 attempt.state()
                                 .addPossiblyRenumbered(
-                                        match, attempt.header().epoch(),
+                                        match,
+                                        attempt.header().epoch(),
                                         BatchHeader.getChecksum(
                                                 attempt.waiting().bytes()))
                         ? failBatch(attempt, Status.CONFLICT)

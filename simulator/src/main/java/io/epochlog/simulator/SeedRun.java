@@ -91,6 +91,9 @@ public final class SeedRun {
         cluster.getTimeline().recordEvent(null, "faults end");
         actors.forEach(actor -> actor.setFaultsActive(false));
         faults.repairAll();
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            new LostBatchOperator(cluster, checker, new PartitionId(topic.id(), index)).scheduleCheck();
+        }
 
         awaitProgress("progress", RECOVERY_TIMEOUT_MS, 0);
         awaitQuiescence();

@@ -128,9 +128,11 @@ class RecoveryTest {
         fixture.appendEpoch(1, 10, 700);
         fixture.forceCheckpoint();
         fixture.node.kill();
-        List<String> paths = fixture.disk.listFiles(fixture.featureVersion == FeatureVersion.V1 ? "checkpoint" : "manifest");
+        List<String> paths =
+                fixture.disk.listFiles(fixture.featureVersion == FeatureVersion.V1 ? "checkpoint" : "manifest");
         assertThat(paths).isNotEmpty();
-        paths.forEach(path -> fixture.disk.getReadFaults().addUnreadableRange(path, 0, (int) fixture.disk.getFileSize(path)));
+        paths.forEach(
+                path -> fixture.disk.getReadFaults().addUnreadableRange(path, 0, (int) fixture.disk.getFileSize(path)));
 
         fixture.openStore();
         assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isTrue();

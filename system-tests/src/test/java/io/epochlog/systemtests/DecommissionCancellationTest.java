@@ -25,7 +25,9 @@ class DecommissionCancellationTest {
     @Test
     void keepsReplicaOfCancelledBrokerWhileTheOtherLeaves() throws Exception {
         try (Admin admin = fixture.getClients().createAdmin()) {
-            admin.createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(0, 1, 2))))).all().get();
+            admin.createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(0, 1, 2)))))
+                    .all()
+                    .get();
             List<LogRecord> records = fixture.getClients().produceRecords(TOPIC, 30_000);
             fixture.runCommandInJvm("reassignment", "throttle", "1KiB").assertSuccess();
             fixture.runCommandInJvm("broker", "decommission", "0", "--no-wait").assertSuccess();
@@ -36,8 +38,17 @@ class DecommissionCancellationTest {
             fixture.runCommandInJvm("reassignment", "status", "--wait").assertSuccess();
 
             fixture.refreshBrokerMetadata();
-            assertThat(admin.describeTopics(List.of(TOPIC)).allTopicNames().get().get(TOPIC).partitions().getFirst().replicas())
-                    .extracting(Node::id).hasSize(3).contains(0, 2).doesNotContain(1);
+            assertThat(admin.describeTopics(List.of(TOPIC))
+                            .allTopicNames()
+                            .get()
+                            .get(TOPIC)
+                            .partitions()
+                            .getFirst()
+                            .replicas())
+                    .extracting(Node::id)
+                    .hasSize(3)
+                    .contains(0, 2)
+                    .doesNotContain(1);
             assertThat(fixture.getClients().readTopic(TOPIC)).isEqualTo(records);
         }
     }

@@ -1,11 +1,11 @@
 package io.epochlog.cli.operator;
 
-import io.epochlog.storage.EpochEntry;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -102,7 +102,8 @@ final class PartitionQuarantine {
             }
         }
         for (RemovedBatch batch : removedBatches) {
-            long divergenceOffset = findDivergenceOffset(batch.position(), removedBatches.getFirst().position());
+            long divergenceOffset = findDivergenceOffset(
+                    batch.position(), removedBatches.getFirst().position());
             batches.putIfAbsent(batch.position(), batch.withDivergenceOffset(divergenceOffset));
         }
         if (!removedBatches.isEmpty()) {

@@ -156,7 +156,8 @@ final class RestorePlanTest {
     @Test
     void needsConsentIfRetryMayHaveBeenDeletedBeforeTheGap() throws IOException {
         logStartOffset = 3;
-        RestorePlan plan = restoreRecords(createFile(createBatch(0, 0, 0, 0, "a", "b", "c"), createBatch(0, 3, 0, 3, "d")));
+        RestorePlan plan =
+                restoreRecords(createFile(createBatch(0, 0, 0, 0, "a", "b", "c"), createBatch(0, 3, 0, 3, "d")));
         assertThat(listValues()).isEmpty();
         assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(4);
     }

@@ -220,7 +220,10 @@ public final class ClusterRecovery {
             throw new OperatorException(
                     "--lost-brokers=" + options.lostBrokerIds() + " are not all among brokers " + brokerIds);
         }
-        BrokerQuorum quorum = selectNewest().getValue().quorum().withDefaultMembers(List.copyOf(brokerIds))
+        BrokerQuorum quorum = selectNewest()
+                .getValue()
+                .quorum()
+                .withDefaultMembers(List.copyOf(brokerIds))
                 .removeMembers(options.lostBrokerIds()::contains);
         if (!quorum.hasMajority(storedImages::containsKey)) {
             throw new OperatorException(

@@ -250,11 +250,15 @@ class AuthorizationTest {
     void quarantineNeedsAlterOnTheCluster() {
         OperatorRequest listing = new OperatorRequest.ListQuarantineFiles();
         OperatorRequest read = new OperatorRequest.ReadQuarantineFile("absent.batches", 0);
-        assertThat(alice.callOperator(new OperatorRequest.DescribeGaps(NAME)).toString()).contains("denied DESCRIBE on CLUSTER");
+        assertThat(alice.callOperator(new OperatorRequest.DescribeGaps(NAME)).toString())
+                .contains("denied DESCRIBE on CLUSTER");
         addAcl(createAcl(ResourceType.CLUSTER, Permissions.CLUSTER_NAME, AclOperation.DESCRIBE));
         addAcl(createAcl(ResourceType.TOPIC, NAME, AclOperation.READ));
-        assertThat(alice.callOperator(new OperatorRequest.DescribeGaps(NAME))).isInstanceOf(OperatorResponse.TopicGaps.class);
-        assertThat(List.of(listing, read)).allSatisfy(request -> assertThat(alice.callOperator(request).toString()).contains("denied ALTER on CLUSTER"));
+        assertThat(alice.callOperator(new OperatorRequest.DescribeGaps(NAME)))
+                .isInstanceOf(OperatorResponse.TopicGaps.class);
+        assertThat(List.of(listing, read))
+                .allSatisfy(request ->
+                        assertThat(alice.callOperator(request).toString()).contains("denied ALTER on CLUSTER"));
 
         addAcl(createAcl(ResourceType.CLUSTER, Permissions.CLUSTER_NAME, AclOperation.ALTER));
         assertThat(alice.callOperator(listing)).isEqualTo(new OperatorResponse.QuarantineFiles(List.of()));

@@ -1,6 +1,5 @@
 package io.epochlog.simulator.client;
 
-import org.apache.kafka.common.protocol.Errors;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.simulator.SimulatedCluster;
@@ -13,6 +12,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Commits increasing offsets for one group, and reads them back through a separate client whose coordinator can be
@@ -90,7 +90,8 @@ public final class CommitterActor extends ClientActor {
         reader.connection.<OffsetFetchResponseData>sendRequest(reader.brokerId, request, 7, response -> {
             if (response == null
                     || response.errorCode() != 0
-                    || !hasCommittedOffset(response.topics().getFirst().partitions().getFirst())) {
+                    || !hasCommittedOffset(
+                            response.topics().getFirst().partitions().getFirst())) {
                 reader.brokerId = -1;
             } else {
                 checkOffset(response.topics().getFirst().partitions().getFirst(), acknowledgedBefore);

@@ -1,9 +1,9 @@
 package io.epochlog.simulator.client;
 
-import java.util.stream.Collectors;
 import io.epochlog.simulator.check.CommittedLog;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * P4: decides whether INVALID_RECORD is a correct answer to a batch of one producer ID. Each accepted case is a row of

@@ -1,11 +1,11 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.storage.PartitionLog;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.CommittedLog;
+import io.epochlog.storage.PartitionLog;
 import io.epochlog.testkit.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -245,7 +245,8 @@ public final class ProducerActor extends ClientActor {
             recordCount = content.length;
             records = MemoryRecords.withIdempotentRecords(
                     Compression.NONE, producerId, producerEpoch, firstSequence, content);
-            numbering = new ConflictCheck.SentBatch(firstRecordId, createdMs, producerEpoch, firstSequence, recordCount);
+            numbering =
+                    new ConflictCheck.SentBatch(firstRecordId, createdMs, producerEpoch, firstSequence, recordCount);
             nextSequence += recordCount;
         }
 
@@ -258,7 +259,10 @@ public final class ProducerActor extends ClientActor {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
                 case INVALID_RECORD ->
                     conflicts.isConflictPossible(
-                            numbering, leaderLog == null || leaderLog.getLogEndOffset() > leaderLog.getHighWatermark() || !committed.knowsAllRecordsBelow(leaderLog.getLogEndOffset()));
+                            numbering,
+                            leaderLog == null
+                                    || leaderLog.getLogEndOffset() > leaderLog.getHighWatermark()
+                                    || !committed.knowsAllRecordsBelow(leaderLog.getLogEndOffset()));
                 default -> false;
             };
         }

@@ -1,6 +1,5 @@
 package io.epochlog.simulator.check;
 
-import io.epochlog.storage.GapBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
+import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.LogStore;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.StorageSettings;

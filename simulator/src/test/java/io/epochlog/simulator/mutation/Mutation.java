@@ -51,7 +51,8 @@ enum Mutation {
     R8_LOST_DISK_STAYS_CREDIBLE(Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false)),
     R11_EXPIRY_WITHOUT_CONFIRMATION(Patch.redirectCall(
             "replication.RetentionTask#confirmExpiries -> refreshMetadata", "confirmWithoutRequest")),
-    R11_AGE_BY_OWN_CLOCK("deleted the records below",
+    R11_AGE_BY_OWN_CLOCK(
+            "deleted the records below",
             Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
     R16_RESTORED_CONTROLLERS_ACT(
             Patch.overrideResult("controller.protocol.MetadataReport#refusesImage -> equals", false),

@@ -156,10 +156,12 @@ final class DamageTest {
         int batchCount = scenario.readBatches(C).size();
         restartWithEmptyCaches(REPLICA_IDS);
         // A gap batch is only a header, so the flipped bit is in the base offset of the next one.
-        REPLICA_IDS.forEach(brokerId -> flipBit(brokerId, Scenario.PARTITION_ID, 1 + (2L * brokerId + 1) * Integer.MAX_VALUE));
+        REPLICA_IDS.forEach(
+                brokerId -> flipBit(brokerId, Scenario.PARTITION_ID, 1 + (2L * brokerId + 1) * Integer.MAX_VALUE));
 
         scenario.callController(A, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, C, D)));
-        scenario.waitUntil(() -> scenario.listIsr().contains(D) && scenario.cluster.getCount("storage_repairs_total") >= 3);
+        scenario.waitUntil(
+                () -> scenario.listIsr().contains(D) && scenario.cluster.getCount("storage_repairs_total") >= 3);
         for (int brokerId : REPLICA_IDS) {
             assertThat(scenario.readBatches(brokerId)).hasSize(batchCount).isEqualTo(scenario.readBatches(D));
         }

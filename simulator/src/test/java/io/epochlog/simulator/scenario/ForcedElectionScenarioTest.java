@@ -1,19 +1,19 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.PartitionId;
-import java.nio.ByteBuffer;
-import io.epochlog.storage.StorageSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.QuarantineReader;
+import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -191,7 +191,8 @@ final class ForcedElectionScenarioTest {
         disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes / 2);
 
         forceElection(3, B, C);
-        assertThat(scenario.getNode(B).getMetrics().readGauge("storage_disk_full")).isOne();
+        assertThat(scenario.getNode(B).getMetrics().readGauge("storage_disk_full"))
+                .isOne();
         assertThat(listQuarantinedRanges(B)).containsExactly("[3,8)");
     }
 
@@ -200,13 +201,15 @@ final class ForcedElectionScenarioTest {
         recoverBrokers(C);
         scenario.connectClient(A).findCoordinatorId();
         scenario.runForMs(2_000);
-        PartitionId partitionId = new PartitionId(scenario.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME).id(), 0);
+        PartitionId partitionId = new PartitionId(
+                scenario.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME).id(), 0);
         List<Integer> replicas = scenario.getImage().findPartition(partitionId).replicas();
         int survivorId = replicas.getLast();
         assertThat(connectToCoordinator(survivorId).commitGroupOffset(1)).isEqualTo("committed");
         scenario.getNode(survivorId).kill();
         scenario.runForMs(2_000);
-        assertThat(connectToCoordinator(replicas.getFirst()).commitGroupOffset(2)).isEqualTo("committed");
+        assertThat(connectToCoordinator(replicas.getFirst()).commitGroupOffset(2))
+                .isEqualTo("committed");
         replicas.forEach(brokerId -> scenario.getNode(brokerId).kill());
         scenario.startBrokers(survivorId);
         scenario.runForMs(2_000);
@@ -227,7 +230,8 @@ final class ForcedElectionScenarioTest {
             scenario.runForMs(3_000);
             assertThat(connectToCoordinator(A).fetchGroupOffset()).isEqualTo("offset=" + lastOffset);
         }
-        assertThat(scenario.findLog(survivorId, partitionId).getLogStartOffset()).isGreaterThan(GAP_END);
+        assertThat(scenario.findLog(survivorId, partitionId).getLogStartOffset())
+                .isGreaterThan(GAP_END);
         assertThat(scenario.cluster.getCount("group_unexpected_errors_total")).isZero();
     }
 

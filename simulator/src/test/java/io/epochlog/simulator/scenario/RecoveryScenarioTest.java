@@ -216,7 +216,10 @@ final class RecoveryScenarioTest {
         stallMetadataWrites(A, B, C);
         scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, 4);
         scenario.cluster.sendRequest(
-                A, new ControllerRequest.DeleteRecords(PARTITION_ID, scenario.getState().epoch(), 4), _ -> {});
+                A,
+                new ControllerRequest.DeleteRecords(
+                        PARTITION_ID, scenario.getState().epoch(), 4),
+                _ -> {});
         scenario.runForMs(100);
         scenario.getNode(A).kill();
         scenario.runForMs(2_000);

@@ -1,30 +1,30 @@
 package io.epochlog.systemtests.compatibility;
 
-import io.epochlog.systemtests.fixture.WireClient;
-import io.epochlog.launcher.NodeSpec;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
-import java.util.UUID;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.NodeSpec;
 import io.epochlog.systemtests.compatibility.SelectedRelease.Release;
 import io.epochlog.systemtests.faults.ClusterControl;
 import io.epochlog.systemtests.faults.VerifiedLoad;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
+import io.epochlog.systemtests.fixture.WireClient;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -112,15 +112,26 @@ class RollingUpgradeTest {
         assertThat(produceSequences(0, 5, 5)).containsExactly(0L, -1L, 1L);
         Uuid topicId;
         try (Admin admin = cluster.createAdmin()) {
-            admin.deleteRecords(Map.of(SKIPPED, RecordsToDelete.beforeOffset(2))).all().get();
-            topicId = admin.describeTopics(List.of(SKIPPED.topic())).allTopicNames().get().get(SKIPPED.topic()).topicId();
+            admin.deleteRecords(Map.of(SKIPPED, RecordsToDelete.beforeOffset(2)))
+                    .all()
+                    .get();
+            topicId = admin.describeTopics(List.of(SKIPPED.topic()))
+                    .allTopicNames()
+                    .get()
+                    .get(SKIPPED.topic())
+                    .topicId();
         }
         appendAndReadBulkRecords();
         String prefix = new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()).toString();
         for (NodeSpec broker : cluster.getBrokers()) {
-            File logDirectory = cluster.getDirectory().getDataDirectory(broker.id()).resolve("logs").toFile();
-            ClusterControl.waitUntil(broker + " has a producer snapshot",
-                () -> logDirectory.list((_, name) -> name.startsWith(prefix) && name.endsWith(".producers")).length > 0);
+            File logDirectory = cluster.getDirectory()
+                    .getDataDirectory(broker.id())
+                    .resolve("logs")
+                    .toFile();
+            ClusterControl.waitUntil(
+                    broker + " has a producer snapshot",
+                    () -> logDirectory.list((_, name) -> name.startsWith(prefix) && name.endsWith(".producers")).length
+                            > 0);
         }
     }
 
@@ -130,7 +141,8 @@ class RollingUpgradeTest {
         List<Long> offsets = new ArrayList<>();
         try (WireClient client = WireClient.connectToLeader(fixture.getClients(), SKIPPED)) {
             for (int sequence : sequences) {
-                MemoryRecords batch = MemoryRecords.withIdempotentRecords(Compression.NONE, 1L << 40, (short) 0, sequence, new SimpleRecord(1, new byte[1]));
+                MemoryRecords batch = MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, 1L << 40, (short) 0, sequence, new SimpleRecord(1, new byte[1]));
                 offsets.add(client.produceBatches(SKIPPED, batch.buffer()).baseOffset());
             }
         }

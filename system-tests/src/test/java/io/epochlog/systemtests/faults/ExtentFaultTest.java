@@ -1,10 +1,5 @@
 package io.epochlog.systemtests.faults;
 
-import java.util.regex.Pattern;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.LocalCluster;
@@ -13,10 +8,15 @@ import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -84,16 +84,24 @@ class ExtentFaultTest {
         cluster.startCluster();
         cluster.waitUntilHealthy();
         try (Stream<Path> files = Files.list(dataDirectory.resolve("quarantine"))) {
-            Path extent = files.filter(file -> file.toString().endsWith(".extent")).max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+            Path extent = files.filter(file -> file.toString().endsWith(".extent"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
             // The command reports the batches in the holes as damaged.
-            String output = TestProcess.createEpochlog("log", "dump", "--quarantine", extent.toString(), "--records").run().assertExitCode(1).output();
+            String output = TestProcess.createEpochlog("log", "dump", "--quarantine", extent.toString(), "--records")
+                    .run()
+                    .assertExitCode(1)
+                    .output();
             List<Integer> indexes = Pattern.compile("( {5}[ \\d-]{3}\\d);(?:\\1;){" + (VALUE_BYTES / 10 - 1) + "}+")
                     .matcher(output)
                     .results()
                     .map(match -> Integer.valueOf(match.group(1).strip()))
                     .toList();
             assertThat(indexes).hasSizeGreaterThan(20);
-            assertThat(indexes).isEqualTo(IntStream.range(0, indexes.size()).mapToObj(index -> indexes.getFirst() + index).toList());
+            assertThat(indexes)
+                    .isEqualTo(IntStream.range(0, indexes.size())
+                            .mapToObj(index -> indexes.getFirst() + index)
+                            .toList());
         }
     }
 

@@ -1,6 +1,5 @@
 package io.epochlog.systemtests.faults;
 
-import org.apache.kafka.common.KafkaException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -106,12 +106,16 @@ class ForcedElectionResumeTest {
                     .isInstanceOf(KafkaException.class)
                     .hasMessageContainingAll(PARTITION.toString(), "leader epoch");
         }
-        control.runCommand("group", "reset-offsets", "imported", "--shift-by", "0", "--execute").assertSuccess();
-        assertThat(resumeImportedGroup("consumer")).extracting(LogRecord::offset).containsExactly(5L, 6L, 7L);
+        control.runCommand("group", "reset-offsets", "imported", "--shift-by", "0", "--execute")
+                .assertSuccess();
+        assertThat(resumeImportedGroup("consumer"))
+                .extracting(LogRecord::offset)
+                .containsExactly(5L, 6L, 7L);
     }
 
     private List<LogRecord> resumeImportedGroup(String protocol) {
-        try (KafkaConsumer<String, String> consumer = fixture.getClients().createConsumer(Map.of("group.id", "imported", "group.protocol", protocol))) {
+        try (KafkaConsumer<String, String> consumer =
+                fixture.getClients().createConsumer(Map.of("group.id", "imported", "group.protocol", protocol))) {
             consumer.subscribe(List.of(TOPIC));
             return StockClients.pollRecords(consumer, 3);
         }

@@ -65,7 +65,10 @@ class OutageTest {
         control.killTogether(BROKER_IDS);
         control.startBroker(0);
 
-        fixture.createCommand("produce", topic, "--timeout", "4s").setInput("a\n").run().assertFailure("the producer may lack an ID");
+        fixture.createCommand("produce", topic, "--timeout", "4s")
+                .setInput("a\n")
+                .run()
+                .assertFailure("the producer may lack an ID");
     }
 
     @Test
