@@ -340,3 +340,68 @@ after a power loss of all nodes. By its timing it was the client's retry of a co
 same last index. The program did not log each step, so the record alone does not exclude a lost deletion.
 
 `bin/epochlog simulate --seeds 13000000..13199999`, in two halves, had no failure at `78e7ddd`.
+
+## Review of the correctness work
+
+A model that wrote none of the changes since 38ac481 read the changes to existing tests, and those to `replication`, `controller`,
+`metadata` and `kafka-api`. Of `storage` it read the repair, producer search, manifest and cleanup code; of `groups` only the offset
+store; of `cli` the quarantine commands. The later data path and failover changes were simulated, not read. No history was recorded on
+separate machines.
+
+### Product faults
+
+Each has a test. The tests of 2 and 5 were written with their fixes; the others except 7 were seen to fail first.
+
+| | Fault | Found by | Fix |
+|---|---|---|---|
+| 1 | A delayed copy of a renumbered batch was stored twice, once its producer had used up the eight failures in later epochs | 1 of 24,000 seeds | A lower epoch than a failed one still fails |
+| 2 | Empty controllers heard an emptied broker first, created a cluster, and issued producer ID 0 again | 1 of 24,000 seeds | They wait 500 ms for running brokers. If all others are unreachable, the case still looks like a new cluster |
+| 3 | `quarantine restore` duplicated a dead leader's uncommitted records whose retries preceded the gap | Reading | The search starts where the tail's epoch ends |
+| 4 | Just after `finalize-upgrade` the majority has two members. One lost disk then stopped restarted controllers for good | 7 of 12,600 seeds | See R16 below |
+| 5 | One live broker could become the whole first majority | 1 of 24,000 seeds | It takes a majority of all brokers, or an operator |
+| 6 | A new leader applied a record deletion that a recovery could undo | Known | Its epoch waits, only if its log has not applied the deletion |
+| 7 | A Java consumer waited silently on a committed epoch above the partition's | Known | OffsetFetch for named partitions answers `UNKNOWN_LEADER_EPOCH` |
+
+For 7, dropping the epoch would resume silently at a foreign offset. An error in listings would hide the offset from
+`reset-offsets`, because the admin client skips such partitions. After a `seek` to such an epoch the client sends only Metadata requests,
+which carry no epoch, so no broker can end that wait.
+
+### Rules
+
+**R16 changed.** Half of the members confirm restarted controllers if all others run with empty disks. Every stable barrier is on a
+majority, and so on one of that half; waiting longer can add no evidence. `cluster recover` still needs a majority. The model was not rerun.
+
+**The change to R14 is safe.** An epoch and an offset name one batch, since a leader that loses a tail gets a new incarnation and epoch, and
+generations keep epochs unique. The repair only restores bytes that the requester already claimed. `mustDiscardSuffix` also counts an ISR member
+whose disk was emptied as lacking the batch. That can cut committed records after a batch with no live copy. They go to quarantine, and
+the leader then stops being credible, so the loss is not silent. This is from reading.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `ProducerActor`, final errors | Weakened three times, until any deletion excused `INVALID_RECORD` for nearly any producer. `ConflictCheck` now needs the cause in that producer's own batches. `INVALID_TIMESTAMP` is a violation again, and no batch expires after the faults |
+| `CommittedLog.checkCommitted` | It checked nothing after a gap, since it compared the record count with the end offset. Fixed |
+| `RestoreOperator` | It ran `cluster recover --lost-brokers` in any stuck seed, which could hide 4 and 5. Now only after a forced election, and it repeats a recovery whose log was lost |
+| `ParserFuzzTest` | Its branch for repairable damage also applied to version 1. Fixed |
+| `OperationsTest` | Stricter checks, but each producer had a quarter of the old rate. Restored. Automatic commits and the default partitioner are no longer exercised there |
+| `ConsumerHazardsTest`, `ForcedElectionTest`, `CommittedLogTest`, `FetchTest`, `OffsetLookupTest`, `ProduceTest` | Exact values of the new behavior |
+| `ConsumerActor`, `RemovedRecords`, `ClusterRulesTest.r08`, `MutationTest`, `SessionProxy`, the history checkers | As strict or stricter |
+| `RecoveryTest`, `ExtentTest`, `CrashPointTest`, `ModelChecker` | The old assertions run at version 1 |
+| `DiskFaultTest` | Right for version 2. Cutting a damaged log at version 1 no longer runs on real processes |
+| Cases that the restore campaign excludes | Documented limits, or two lost disks at once. `ForcedElectionFault` was judged by its campaigns, not read |
+
+Two changes of this review need a second reader. `CommitterActor` commits its offset as the epoch, and now reads both from a response with the error of 7.
+`LostBatchOperator` was added after three seeds failed: a replica that had missed an expiry became the leader, and its only copy of an expired batch was
+damaged. The product stops there by design. Deleting automatically would also remove the intact records before it, after retention was turned off.
+
+### Campaigns
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 100,001 to about 112,600 | 58c395b | 9: fault 4 seven times, one batch without a copy, one `INVALID_RECORD` that was not analyzed |
+| 1,000,000 to 1,023,999 | 3, 4, 6 and 7 fixed | 48: faults 2 and 5, one error of the new check, and 45 after a recovery. The three of those that were examined had lost the recovered log, and the stricter operator did not repeat the command |
+| 2,000,000 to 2,023,999 | also 2 and 5 | 2: fault 1, one batch without a copy. Both pass now |
+| 2,024,000 to 2,029,999, each with a forced election | the same | 1: a forced leader had lost all its files |
+
+Wrong guess: that deleting the archive `0.1.0.zip` weakened `DataCompatibilityTest`. Its checkpoint format was never released.

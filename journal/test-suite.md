@@ -37,7 +37,7 @@ checker forgets that partition's sequences, because a producer may retry such a 
 ## Load generators and wire clients
 
 Two Java generators remain, one for each checker. `BackgroundLoad` existed because the others assumed a fixed partition count; the recorder now
-follows added partitions. `OperationsTest` keeps its rate and client timeouts, but now has the recorder's four producers, record sizes and manual
+follows added partitions. `OperationsTest` keeps its rate per producer and its client timeouts, but now has the recorder's four producers, record sizes and manual
 commits. The librdkafka script stays, since replacing it would change a fault test's workload.
 
 The wire clients differ in transport (socket, Netty, simulated session) and must. They now share the header encoding and response decoding of
