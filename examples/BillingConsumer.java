@@ -1,3 +1,6 @@
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -9,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -46,17 +50,22 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         this.topic = topic;
     }
 
-    public static void main(String[] arguments) throws SQLException {
-        Map<String, Object> settings = Map.of(
+    public static void main(String[] arguments) throws IOException, SQLException {
+        Properties settings = new Properties();
+        try (var reader = Files.newBufferedReader(
+                Path.of(System.getProperty("client.settings", "config/clients/java.properties")))) {
+            settings.load(reader);
+        }
+        settings.putAll(Map.of(
                 "bootstrap.servers", arguments[0],
                 "group.id", "billing",
                 "enable.auto.commit", false,
                 // With any other value, the client handles a divergence by itself and does not report it.
                 "auto.offset.reset", "none",
-                "request.timeout.ms", 2_000,
-                "socket.connection.setup.timeout.ms", 2_000,
+                // Only a classic member chooses its session timeout, after which another takes over its partitions.
+                "group.protocol", "classic",
                 "session.timeout.ms", 6_000,
-                "heartbeat.interval.ms", 1_000);
+                "heartbeat.interval.ms", 1_000));
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
                 Admin admin = Admin.create(Map.of("bootstrap.servers", arguments[0], "request.timeout.ms", 2_000));
                 Connection database = DriverManager.getConnection(arguments[2])) {

@@ -1,6 +1,7 @@
 package io.epochlog.cli;
 
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.Installation;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.ConnectException;
@@ -76,7 +77,21 @@ public final class ConnectionOptions {
         return properties;
     }
 
-    /** Returns an admin client that the caller closes, after {@link #checkReachable}. */
+    /**
+ * Like {@link #getClientProperties}, with the failover timeouts of config/clients/java.properties. Admin requests keep
+ * longer ones, because their retries are not idempotent.
+ */
+ public Properties getRecordClientProperties() {
+   Map<String, String> timeouts = readSettings(Installation.getHomeDirectory().resolve("config/clients/java.properties"));
+   // Joining with another protocol would convert the user's group.
+   timeouts.remove("group.protocol");
+   timeouts.keySet().removeAll(getFileSettings().keySet());
+   Properties properties = getClientProperties();
+   properties.putAll(timeouts);
+   return properties;
+ }
+
+ /** Returns an admin client that the caller closes, after {@link #checkReachable}. */
     public Admin createAdmin() {
         checkReachable();
         return Admin.create(getClientProperties());

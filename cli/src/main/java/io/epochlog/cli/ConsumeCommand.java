@@ -131,7 +131,7 @@ final class ConsumeCommand implements Callable<Integer> {
     }
 
     private KafkaConsumer<byte[], byte[]> createConsumer() {
-        Properties properties = connection.getClientProperties();
+        Properties properties = connection.getRecordClientProperties();
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
         if (startsAtBeginning) {

@@ -154,7 +154,7 @@ final class ProduceCommand implements Callable<Integer> {
     }
 
     private Properties createProducerProperties() {
-        Properties properties = connection.getClientProperties();
+        Properties properties = connection.getRecordClientProperties();
         properties.putIfAbsent(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true");
         properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         properties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);

@@ -1,5 +1,6 @@
 package io.epochlog.server;
 
+import io.epochlog.server.watchdog.Watchdog;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -161,7 +162,7 @@ final class NodeAssembly {
             StallMonitor.monitorLoop(networkLoops.getLast(), metrics);
         }
         UtilizationSampler.startSampling(runtime.batchingDelay(), stateLoop, networkLoops);
-        int port = new KafkaListener(
+        KafkaListener listener = new KafkaListener(
                         stateLoop,
                         networkLoops,
                         config.applySettings(ClientLimits.DEFAULTS)
@@ -169,7 +170,13 @@ final class NodeAssembly {
                         security.clientTls(),
                         metrics,
                         broker::openSession)
-                .bindPort(config.getKafkaAddress());
+                ;
+ Watchdog watchdog = new Watchdog(metrics);
+ if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
+   listener.setAcceptListener(watchdog::trackConnection);
+   watchdog.startProcess(stateLoop, config.getKafkaAddress().getPort());
+ }
+ int port = listener.bindPort(config.getKafkaAddress());
         LOGGER.info(
                 "Listening for clients: kafka.port={} network.threads={} tls={} authentication={}",
                 port,

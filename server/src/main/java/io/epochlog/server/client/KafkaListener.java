@@ -1,5 +1,6 @@
 package io.epochlog.server.client;
 
+import java.util.function.Consumer;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.runtime.Metrics;
@@ -30,7 +31,8 @@ public final class KafkaListener {
     /** In order of arrival. A link that has authenticated meanwhile is removed when it is next examined. */
     private final SequencedSet<SessionLink> unauthenticatedLinks = new LinkedHashSet<>();
 
-    private int connectionCount;
+    private Consumer<Channel> acceptListener = _ -> {};
+private int connectionCount;
     private int nextLoopIndex;
 
     /** With no {@code networkLoops}, the state thread carries the connections. */
@@ -54,7 +56,10 @@ public final class KafkaListener {
         }
     }
 
-    /** Binds the Kafka port and returns its number. Blocks, so the caller is not the state thread. */
+    /** Sets what runs for each accepted connection. Call before {@link #bindPort}. */
+ public void setAcceptListener(Consumer<Channel> listener) { acceptListener = listener; }
+
+/** Binds the Kafka port and returns its number. Blocks, so the caller is not the state thread. */
     public int bindPort(InetSocketAddress address) {
         Channel listener = Sockets.bindListener(stateLoop, address, "kafka.port", this::acceptChannel);
         return ((InetSocketAddress) listener.localAddress()).getPort();
@@ -74,6 +79,7 @@ public final class KafkaListener {
             return;
         }
         connectionCount++;
+ acceptListener.accept(channel);
         nextLoopIndex = (nextLoopIndex + 1) % clientLoops.size();
         ClientLoop clientLoop = clientLoops.get(nextLoopIndex);
         if (tls != null) {

@@ -103,7 +103,9 @@ public final class Catalog {
             "8192",
             "Accepted connections on peer.port. At the limit, the oldest one without a handshake is closed.");
 
-    static {
+    public static final Setting<Boolean> WATCHDOG_ENABLE = define("watchdog.enable", ValueType.BOOLEAN, "true", "Runs a small second process that disconnects the clients of a frozen or killed broker.");
+
+static {
         SecurityCatalog.SETTINGS.forEach(Catalog::addSetting);
         defineClientSettings();
         defineStorageSettings();

@@ -114,7 +114,8 @@ class BillingExampleTest {
                 "-XX:TieredStopAtLevel=1",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dlogback.configurationFile=cli-logback.xml",
-                "-cp",
+                "-Dclient.settings=" + Installation.getHomeDirectory().resolve("config/clients/java.properties"),
+"-cp",
                 Installation.getClassPath(),
                 Installation.getHomeDirectory()
                         .resolve("examples/BillingConsumer.java")

@@ -92,8 +92,8 @@ public final class VerifiedLoad implements AutoCloseable {
         control = new ClusterControl(fixture);
         Map<String, String> overrides = new HashMap<>(workloadOverrides);
         CLIENT_TIMEOUTS.forEach((key, value) -> {
-            overrides.put("producer." + key, value);
-            overrides.put("consumer." + key, value);
+            overrides.putIfAbsent("producer." + key, value);
+            overrides.putIfAbsent("consumer." + key, value);
         });
         Workload workload = WorkloadParser.parseProperties(
                 WorkloadParser.parseText(WORKLOAD, "faults").properties(), overrides);

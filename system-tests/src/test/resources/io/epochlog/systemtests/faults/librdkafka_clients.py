@@ -1,6 +1,6 @@
 """Runs an idempotent librdkafka producer and a group consumer until SIGTERM, then drains both.
 
-Arguments: bootstrap servers, topic, partition count, group protocol.
+Arguments: bootstrap servers, topic, partition count, group protocol, and optionally a properties file that replaces the timeouts.
 Prints one line per event: `acknowledged` or `delivered`, partition, offset, sequence, latency in ms.
 """
 
@@ -13,12 +13,15 @@ from confluent_kafka import Consumer, KafkaException, Producer, libversion
 SEND_INTERVAL_SECONDS = 0.005
 DRAIN_TIMEOUT_SECONDS = 60
 
-bootstrap_servers, topic, partition_count, group_protocol = sys.argv[1:]
+bootstrap_servers, topic, partition_count, group_protocol, *settings_files = sys.argv[1:]
 settings = {
-    "bootstrap.servers": bootstrap_servers,
     "socket.timeout.ms": 2000,
     "socket.connection.setup.timeout.ms": 2000,
 }
+for settings_file in settings_files:
+    with open(settings_file) as lines:
+        settings = dict(line.strip().split("=") for line in lines if line.strip() and not line.startswith("#"))
+settings["bootstrap.servers"] = bootstrap_servers
 producer = Producer(settings | {"enable.idempotence": True})
 consumer = Consumer(
     settings | {"group.id": "librdkafka", "group.protocol": group_protocol, "auto.offset.reset": "earliest"}

@@ -1,0 +1,98 @@
+package io.epochlog.server.watchdog;
+
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Metrics;
+import io.netty.channel.Channel;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The broker's end of its {@link WatchdogProcess}. It sends the state thread's heartbeats and the list of client
+ * connections through a pipe, and logs what the process reports. Thread-safe, and no caller blocks.
+ */
+public final class Watchdog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
+    /** Reached only if the process stops reading. Further lines are then dropped. */
+    private static final int MAX_QUEUED_LINES = 100_000;
+
+    private final BlockingQueue<String> lines = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
+    private volatile boolean active;
+
+    public Watchdog(Metrics metrics) {
+        metrics.registerGauge(
+                "watchdog_active", "1 while the watchdog can disconnect the clients of a frozen broker.", () -> active ? 1 : 0);
+    }
+
+    /** Starts the process in the background. A failure is logged, and the broker runs without it. */
+    public void startProcess(EventLoop stateLoop, int kafkaPort) {
+        Thread.ofPlatform().daemon().name("watchdog").start(() -> {
+            try {
+                Process process = createProcessBuilder(kafkaPort).start();
+                SocketCalls.allowDescriptorAccess(process.pid());
+                stateLoop.execute(() -> stateLoop.repeatEveryMs(
+                        WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> lines.offer(WatchdogProcess.HEARTBEAT)));
+                Thread.ofPlatform().daemon().name("watchdog-pipe").start(() -> writeLines(process));
+                process.inputReader().lines().forEach(this::handleReport);
+                LOGGER.warn("The watchdog has ended; clients will wait for their timeouts if this broker freezes");
+            } catch (IOException failure) {
+                LOGGER.warn("Cannot start the watchdog: {}", failure.getMessage());
+            }
+            active = false;
+        });
+    }
+
+    public void trackConnection(Channel channel) {
+        if (channel.localAddress() instanceof InetSocketAddress localAddress
+                && channel.remoteAddress() instanceof InetSocketAddress clientAddress) {
+            String connection = new ConnectionAddresses(localAddress, clientAddress).formatText();
+            lines.offer(WatchdogProcess.OPENED_PREFIX + connection);
+            var _ = channel.closeFuture().addListener(_ -> lines.offer(WatchdogProcess.CLOSED_PREFIX + connection));
+        }
+    }
+
+    private static ProcessBuilder createProcessBuilder(int kafkaPort) {
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xms8m",
+                        "-Xmx256m",
+                        "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:-UsePerfData",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        WatchdogProcess.class.getName(),
+                        Long.toString(ProcessHandle.current().pid()),
+                        Integer.toString(kafkaPort))
+                .redirectErrorStream(true);
+    }
+
+    private void writeLines(Process process) {
+        try (BufferedWriter writer = process.outputWriter()) {
+            while (true) {
+                writer.write(lines.take());
+                writer.newLine();
+                if (lines.isEmpty()) {
+                    writer.flush();
+                }
+            }
+        } catch (IOException | InterruptedException failure) {
+            LOGGER.debug("The pipe to the watchdog is closed", failure);
+        }
+    }
+
+    private void handleReport(String report) {
+        if (report.equals(WatchdogProcess.ACTIVE_REPORT)) {
+            active = true;
+            LOGGER.info("The watchdog is active");
+        } else {
+            LOGGER.warn("Watchdog: {}", report);
+        }
+    }
+}
