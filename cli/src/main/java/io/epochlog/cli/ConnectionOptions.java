@@ -1,7 +1,7 @@
 package io.epochlog.cli;
 
-import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.Installation;
+import io.epochlog.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.ConnectException;
@@ -78,20 +78,21 @@ public final class ConnectionOptions {
     }
 
     /**
- * Like {@link #getClientProperties}, with the failover timeouts of config/clients/java.properties. Admin requests keep
- * longer ones, because their retries are not idempotent.
- */
- public Properties getRecordClientProperties() {
-   Map<String, String> timeouts = readSettings(Installation.getHomeDirectory().resolve("config/clients/java.properties"));
-   // Joining with another protocol would convert the user's group.
-   timeouts.remove("group.protocol");
-   timeouts.keySet().removeAll(getFileSettings().keySet());
-   Properties properties = getClientProperties();
-   properties.putAll(timeouts);
-   return properties;
- }
+     * Like {@link #getClientProperties}, with the failover timeouts of config/clients/java.properties. Admin requests keep
+     * longer ones, because their retries are not idempotent.
+     */
+    public Properties getRecordClientProperties() {
+        Map<String, String> timeouts =
+                readSettings(Installation.getHomeDirectory().resolve("config/clients/java.properties"));
+        // Joining with another protocol would convert the user's group.
+        timeouts.remove("group.protocol");
+        timeouts.keySet().removeAll(getFileSettings().keySet());
+        Properties properties = getClientProperties();
+        properties.putAll(timeouts);
+        return properties;
+    }
 
- /** Returns an admin client that the caller closes, after {@link #checkReachable}. */
+    /** Returns an admin client that the caller closes, after {@link #checkReachable}. */
     public Admin createAdmin() {
         checkReachable();
         return Admin.create(getClientProperties());

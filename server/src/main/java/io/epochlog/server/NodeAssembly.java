@@ -1,6 +1,5 @@
 package io.epochlog.server;
 
-import io.epochlog.server.watchdog.Watchdog;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -30,6 +29,7 @@ import io.epochlog.server.os.CompilerThreads;
 import io.epochlog.server.os.NativeCodecs;
 import io.epochlog.server.peer.TcpPeerNetwork;
 import io.epochlog.server.security.NodeSecurity;
+import io.epochlog.server.watchdog.Watchdog;
 import io.epochlog.storage.AdoptionSettings;
 import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
@@ -163,20 +163,18 @@ final class NodeAssembly {
         }
         UtilizationSampler.startSampling(runtime.batchingDelay(), stateLoop, networkLoops);
         KafkaListener listener = new KafkaListener(
-                        stateLoop,
-                        networkLoops,
-                        config.applySettings(ClientLimits.DEFAULTS)
-                                .limitToOpenFiles(FileDisk.getAvailableDescriptorCount()),
-                        security.clientTls(),
-                        metrics,
-                        broker::openSession)
-                ;
- Watchdog watchdog = new Watchdog(metrics);
- if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
-   listener.setAcceptListener(watchdog::trackConnection);
-   watchdog.startProcess(stateLoop, config.getKafkaAddress().getPort());
- }
- int port = listener.bindPort(config.getKafkaAddress());
+                stateLoop,
+                networkLoops,
+                config.applySettings(ClientLimits.DEFAULTS).limitToOpenFiles(FileDisk.getAvailableDescriptorCount()),
+                security.clientTls(),
+                metrics,
+                broker::openSession);
+        Watchdog watchdog = new Watchdog(metrics);
+        if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
+            listener.setAcceptListener(watchdog::trackConnection);
+            watchdog.startProcess(stateLoop, config.getKafkaAddress().getPort());
+        }
+        int port = listener.bindPort(config.getKafkaAddress());
         LOGGER.info(
                 "Listening for clients: kafka.port={} network.threads={} tls={} authentication={}",
                 port,

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 
 /** A socket behind a Netty pipeline, which TLS and the transports other than epoll need. */
 final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements SocketIo {
@@ -69,7 +70,8 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
         String tlsFailure = TlsContext.describeFailure(cause);
         if (tlsFailure != null) {
             loop.runGuarded(() -> listener.handleTlsFailure(tlsFailure));
-        } else if (cause instanceof IOException) {
+        } else if (cause instanceof IOException || cause instanceof NotYetConnectedException) {
+            // Netty reports a socket that the watchdog has reset as not yet connected.
             closeSocket();
         } else {
             loop.reportFailure(cause);

@@ -12,6 +12,7 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,7 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
         }
         try {
             socket.close();
-        } catch (IOException _) {
+        } catch (IOException | NotYetConnectedException _) {
             // Linux frees the descriptor even if close fails.
         }
     }
@@ -126,7 +127,7 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
         int sizeBytes;
         try {
             sizeBytes = socket.recv(readBuffer, 0, limitBytes);
-        } catch (IOException _) {
+        } catch (IOException | NotYetConnectedException _) {
             sizeBytes = -1;
         }
         if (sizeBytes < 0) {
@@ -166,7 +167,7 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
     private int sendBytes(ByteBuffer bytes) {
         try {
             return closed ? 0 : socket.send(bytes, bytes.position(), bytes.limit());
-        } catch (IOException _) {
+        } catch (IOException | NotYetConnectedException _) {
             reportDisconnect();
             return 0;
         }

@@ -1,6 +1,5 @@
 package io.epochlog.server.client;
 
-import java.util.function.Consumer;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.runtime.Metrics;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ public final class KafkaListener {
     private final SequencedSet<SessionLink> unauthenticatedLinks = new LinkedHashSet<>();
 
     private Consumer<Channel> acceptListener = _ -> {};
-private int connectionCount;
+    private int connectionCount;
     private int nextLoopIndex;
 
     /** With no {@code networkLoops}, the state thread carries the connections. */
@@ -57,9 +57,11 @@ private int connectionCount;
     }
 
     /** Sets what runs for each accepted connection. Call before {@link #bindPort}. */
- public void setAcceptListener(Consumer<Channel> listener) { acceptListener = listener; }
+    public void setAcceptListener(Consumer<Channel> listener) {
+        acceptListener = listener;
+    }
 
-/** Binds the Kafka port and returns its number. Blocks, so the caller is not the state thread. */
+    /** Binds the Kafka port and returns its number. Blocks, so the caller is not the state thread. */
     public int bindPort(InetSocketAddress address) {
         Channel listener = Sockets.bindListener(stateLoop, address, "kafka.port", this::acceptChannel);
         return ((InetSocketAddress) listener.localAddress()).getPort();
@@ -79,7 +81,7 @@ private int connectionCount;
             return;
         }
         connectionCount++;
- acceptListener.accept(channel);
+        acceptListener.accept(channel);
         nextLoopIndex = (nextLoopIndex + 1) % clientLoops.size();
         ClientLoop clientLoop = clientLoops.get(nextLoopIndex);
         if (tls != null) {

@@ -103,9 +103,13 @@ public final class Catalog {
             "8192",
             "Accepted connections on peer.port. At the limit, the oldest one without a handshake is closed.");
 
-    public static final Setting<Boolean> WATCHDOG_ENABLE = define("watchdog.enable", ValueType.BOOLEAN, "true", "Runs a small second process that disconnects the clients of a frozen or killed broker.");
+    public static final Setting<Boolean> WATCHDOG_ENABLE = define(
+            "watchdog.enable",
+            ValueType.BOOLEAN,
+            "true",
+            "Runs a small second process that disconnects the clients of a frozen or killed broker.");
 
-static {
+    static {
         SecurityCatalog.SETTINGS.forEach(Catalog::addSetting);
         defineClientSettings();
         defineStorageSettings();

@@ -31,8 +31,8 @@ final class FrozenConnections implements AutoCloseable {
         if (descriptors.isEmpty()) {
             throw new IOException("cannot read " + descriptorDirectory);
         }
-        calls.closeDescriptor(
-                calls.requireSuccess("pidfd_getfd", calls.duplicateDescriptor(processDescriptor, descriptors.getFirst())));
+        calls.closeDescriptor(calls.requireSuccess(
+                "pidfd_getfd", calls.duplicateDescriptor(processDescriptor, descriptors.getFirst())));
     }
 
     /** Sends a FIN on every connection of the Kafka port, and returns their number. */

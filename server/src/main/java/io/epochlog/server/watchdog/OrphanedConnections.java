@@ -23,7 +23,8 @@ final class OrphanedConnections {
     private OrphanedConnections() {}
 
     static void resetConnections(List<ConnectionAddresses> connections) throws InterruptedException {
-        List<Probe> probes = new ArrayList<>(connections.stream().map(Probe::new).toList());
+        List<Probe> probes =
+                new ArrayList<>(connections.stream().map(Probe::new).toList());
         for (int index = 0; index < ATTEMPT_DURATIONS_MS.size() && !probes.isEmpty(); index++) {
             probes.forEach(Probe::startAttempt);
             Thread.sleep(ATTEMPT_DURATIONS_MS.get(index));

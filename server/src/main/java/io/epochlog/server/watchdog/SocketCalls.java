@@ -51,7 +51,8 @@ final class SocketCalls {
     /** Returns {@code result}, which the latest call returned, unless it is a failure. */
     int requireSuccess(String callName, int result) throws IOException {
         if (result < 0) {
-            long errnoOffset = Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+            long errnoOffset =
+                    Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
             throw new IOException(callName + " failed with errno=" + callState.get(JAVA_INT, errnoOffset));
         }
         return result;
@@ -111,7 +112,8 @@ final class SocketCalls {
 
     /** Omitted arguments are 0. */
     private int callFunction(String name, long... leadingArguments) {
-        MemorySegment function = functions.computeIfAbsent(name, Linker.nativeLinker().defaultLookup()::findOrThrow);
+        MemorySegment function =
+                functions.computeIfAbsent(name, Linker.nativeLinker().defaultLookup()::findOrThrow);
         long[] arguments = Arrays.copyOf(leadingArguments, 5);
         try {
             return (int) FUNCTION.invokeExact(

@@ -26,7 +26,9 @@ public final class Watchdog {
 
     public Watchdog(Metrics metrics) {
         metrics.registerGauge(
-                "watchdog_active", "1 while the watchdog can disconnect the clients of a frozen broker.", () -> active ? 1 : 0);
+                "watchdog_active",
+                "1 while the watchdog can disconnect the clients of a frozen broker.",
+                () -> active ? 1 : 0);
     }
 
     /** Starts the process in the background. A failure is logged, and the broker runs without it. */

@@ -68,12 +68,15 @@ public final class WatchdogProcess {
                     + " timeouts if it freezes: " + failure.getMessage());
             inputThread.join();
         }
-        OrphanedConnections.resetConnections(connections.stream().map(ConnectionAddresses::parseText).toList());
+        OrphanedConnections.resetConnections(
+                connections.stream().map(ConnectionAddresses::parseText).toList());
     }
 
     private void readInput() {
         try {
-            new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).lines().forEach(this::handleLine);
+            new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+                    .lines()
+                    .forEach(this::handleLine);
         } finally {
             firstLine.complete(false);
         }

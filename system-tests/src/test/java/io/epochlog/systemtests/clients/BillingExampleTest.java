@@ -115,7 +115,7 @@ class BillingExampleTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dlogback.configurationFile=cli-logback.xml",
                 "-Dclient.settings=" + Installation.getHomeDirectory().resolve("config/clients/java.properties"),
-"-cp",
+                "-cp",
                 Installation.getClassPath(),
                 Installation.getHomeDirectory()
                         .resolve("examples/BillingConsumer.java")

@@ -76,7 +76,10 @@ class SilentBrokerTest {
         assertThat(readAfterLostReset(0)).hasMessage("Connection reset");
         fixture.getCluster().startCluster();
 
-        ProcessHandle.of(fixture.getCluster().getPid(1).orElseThrow()).orElseThrow().children().forEach(ProcessHandle::destroyForcibly);
+        ProcessHandle.of(fixture.getCluster().getPid(1).orElseThrow())
+                .orElseThrow()
+                .children()
+                .forEach(ProcessHandle::destroyForcibly);
         ClusterControl.waitUntil("the watchdog has ended", () -> fixture.readMetric(1, "watchdog_active") == 0);
         assertThat(readAfterLostReset(1)).as("without the watchdog").isInstanceOf(SocketTimeoutException.class);
         fixture.getCluster().startCluster();
@@ -91,7 +94,8 @@ class SilentBrokerTest {
             Thread.sleep(500);
             cluster.pauseNode(brokerId);
             socket.getOutputStream().write(0);
-            // Until the broker's kernel has acknowledged the byte, the client would retransmit it and get another reset.
+            // Until the broker's kernel has acknowledged the byte, the client would retransmit it and get another
+            // reset.
             Thread.sleep(300);
             network.dropBetween(List.of(brokerId), List.of(NamespaceNetwork.CLIENTS));
             cluster.killNode(brokerId);
@@ -100,7 +104,9 @@ class SilentBrokerTest {
         }
     }
 
-    private void assertFailover(String description, String javaSettings, Path librdkafkaFile, VerifiedLoad.FaultAction fault) throws Exception {
+    private void assertFailover(
+            String description, String javaSettings, Path librdkafkaFile, VerifiedLoad.FaultAction fault)
+            throws Exception {
         Properties settings = new Properties();
         settings.load(new StringReader(javaSettings));
         String groupProtocol = (String) settings.remove("group.protocol");
@@ -110,7 +116,10 @@ class SilentBrokerTest {
         }
         try (TestProcess librdkafka = new TestProcess(
                                 ExternalPrograms.requirePython(),
-                                Path.of(getClass().getResource("librdkafka_clients.py").toURI()).toString(),
+                                Path.of(getClass()
+                                                .getResource("librdkafka_clients.py")
+                                                .toURI())
+                                        .toString(),
                                 fixture.getBootstrapServers(),
                                 fixture.getClients().createTopic("librdkafka", 6),
                                 "6",
