@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The CONTROL connections of brokers, which stay open while the controller is a standby. Confined to the state thread. */
@@ -131,6 +133,15 @@ final class ControlService {
         }
     }
 
+    /** Returns the nodes that were heard within half the session timeout, which exceeds the interval of their pings. */
+    Set<Integer> listRecentContacts() {
+        ControllerSettings.FailureDetection detection = settings.failureDetection();
+        return links.stream()
+                .filter(link -> link.idleTicks * detection.tickIntervalMs() <= detection.sessionTimeoutMs() / 2)
+                .map(link -> link.connection.getRemoteNodeId())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     /** Closes connections whose broker lost power or gave them up. */
     void runTick() {
         ControllerSettings.FailureDetection detection = settings.failureDetection();
@@ -168,6 +179,11 @@ final class ControlService {
             BrokerMessage message = connection.decodeMessage(BrokerMessage.CODEC, bytes);
             sendChangedEndpoints();
             if (message instanceof BrokerMessage.Ping ping) {
+                if (ping.requestsContacts()) {
+                    connection.sendMessage(
+                            ControllerMessage.CODEC, new ControllerMessage.Contacts(List.copyOf(listRecentContacts())));
+                    return;
+                }
                 MetadataReport report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY);
                 reports.putReport(connection, report);
                 refusing = !reportListener.test(report);

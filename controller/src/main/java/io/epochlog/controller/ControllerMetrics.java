@@ -14,6 +14,7 @@ final class ControllerMetrics {
     final Metrics.Counter brokerRevivals;
     final Metrics.Counter brokerStops;
     final Metrics.Counter brokerDemotions;
+    final Metrics.Counter resignations;
     final Metrics.Counter diskLosses;
     final Metrics.Counter reassignments;
     final Metrics.Counter rejectedProposals;
@@ -26,6 +27,9 @@ final class ControllerMetrics {
         brokerRevivals = metrics.createCounter(
                 "controller_broker_revivals_total", "Failed brokers that returned in the same incarnation.");
         brokerDemotions = metrics.createCounter("controller_broker_demotions_total", "Brokers marked as slow.");
+        resignations = metrics.createCounter(
+                "controller_resignations_total",
+                "Attempts to pass the leadership to a standby that hears more brokers.");
         diskLosses = metrics.createCounter(
                 "controller_disk_losses_total", "Registrations with an empty, damaged or old disk.");
         reassignments = metrics.createCounter("controller_reassignments_total", "Completed reassignments.");

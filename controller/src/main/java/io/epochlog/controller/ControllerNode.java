@@ -41,6 +41,7 @@ public final class ControllerNode {
     private final ControlService controlService;
     private final MetadataService metadataService;
     private final MetadataLog log;
+    private final ReachabilityCheck reachability;
     private ControllerState state = new ControllerState();
     private long appliedIndex;
     /** Exists while this node leads the log, but acts only once {@code guard} allows it. */
@@ -66,6 +67,8 @@ public final class ControllerNode {
                 deltaLog,
                 settings.distribution().snapshotChunkRecords());
         log = logFactory.apply(new LogListener());
+        reachability = new ReachabilityCheck(
+                runtime, log, this::getImage, controlService::listRecentContacts, controllerMetrics.resignations);
     }
 
     /** Starts a controller. Call on the state thread. */
@@ -139,6 +142,9 @@ public final class ControllerNode {
 
     private void runTick() {
         controlService.runTick();
+        if (activeController != null) {
+            reachability.runTick(log.getControllerEndpoints());
+        }
         controlService.setControllerEndpoints(log.getControllerEndpoints());
         if (activeController == null) {
             controlService.setInactiveReason(log.findWaitReason());
@@ -258,6 +264,7 @@ public final class ControllerNode {
             if (activeController != null) {
                 LOG.info("Controller {} is no longer active", runtime.nodeId());
                 activeController.close();
+                reachability.closeConnections();
                 activeController = null;
                 active = false;
                 controlService.setInactiveReason(null);

@@ -30,6 +30,8 @@ public final class Campaign {
             "controller_reassignments_total",
             "reassignment_sent_bytes_total",
             "controller_broker_stops_total",
+            "controller_broker_demotions_total",
+            "controller_resignations_total",
             "raft_snapshot_installs_total",
             "metadata_recoveries_total",
             "storage_damage_detections_total",

@@ -2,6 +2,7 @@ package io.epochlog.simulator;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.ReplicaChecker;
@@ -32,7 +33,7 @@ import java.util.random.RandomGenerator;
  */
 public final class SeedRun {
     private static final long RECOVERY_TIMEOUT_MS = 30_000;
-    private static final long P5_LIMIT_MS = 5_000;
+    static final long P5_LIMIT_MS = 5_000;
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -99,6 +100,12 @@ public final class SeedRun {
         awaitQuiescence();
         if (random.nextInt(4) == 0) {
             checkFailover();
+            awaitQuiescence();
+        }
+        if (random.nextInt(4) == 0 && cluster.getImage().getFeatureVersion() >= FeatureVersion.V2) {
+            PartialFailureCheck.Kind[] partialKinds = PartialFailureCheck.Kind.values();
+            new PartialFailureCheck(cluster, topic, actors, this::awaitPartitionProgress)
+                    .runCheck(partialKinds[random.nextInt(partialKinds.length)]);
             awaitQuiescence();
         }
         checkQuarantines(topic);
@@ -195,7 +202,7 @@ public final class SeedRun {
     private void awaitProgress(String promise, long timeoutMs, long settleMs) {
         long startMs = simulation.getNowMs();
         Predicate<ClientActor> isStalled = actor -> actor.getLastProgressMs() <= startMs + settleMs;
-        if (!pollUntil(() -> actors.stream().noneMatch(isStalled), timeoutMs)) {
+        if (!cluster.pollUntil(() -> actors.stream().noneMatch(isStalled), timeoutMs)) {
             throw new PromiseViolation(
                     promise,
                     null,
@@ -209,7 +216,7 @@ public final class SeedRun {
         BooleanSupplier isQuiescent = () -> cluster.isHealthy()
                 && layout.isComplete(cluster)
                 && actors.stream().allMatch(ClientActor::isDone);
-        if (!pollUntil(
+        if (!cluster.pollUntil(
                 () -> isQuiescent.getAsBoolean() && checker.verifyWholeLogs() && isQuiescent.getAsBoolean(),
                 RECOVERY_TIMEOUT_MS)) {
             throw new PromiseViolation(
@@ -240,26 +247,19 @@ public final class SeedRun {
             default ->
                 cluster.listNodeIds().forEach(peerId -> simulation.getNetwork().partition(brokerId, peerId));
         }
+        awaitPartitionProgress();
+        node.resume();
+        simulation.getNetwork().unblockAllLinks();
+        cluster.startNode(brokerId);
+    }
+
+    private void awaitPartitionProgress() {
         // A group's client that asks the failed broker for its coordinator waits out further request timeouts.
         List<ClientActor> committers =
                 actors.stream().filter(CommitterActor.class::isInstance).toList();
         actors.removeAll(committers);
         awaitProgress("P5", P5_LIMIT_MS, 50);
         actors.addAll(committers);
-        node.resume();
-        simulation.getNetwork().unblockAllLinks();
-        cluster.startNode(brokerId);
-    }
-
-    private boolean pollUntil(BooleanSupplier condition, long timeoutMs) {
-        long deadlineMs = simulation.getNowMs() + timeoutMs;
-        while (!condition.getAsBoolean()) {
-            if (simulation.getNowMs() >= deadlineMs) {
-                return false;
-            }
-            simulation.runForMs(50);
-        }
-        return true;
     }
 
     private String describeFailure(Throwable error) {

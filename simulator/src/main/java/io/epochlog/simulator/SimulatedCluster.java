@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -289,6 +290,17 @@ public final class SimulatedCluster {
         return listNodeIds().stream()
                 .mapToLong(nodeId -> simulation.getNode(nodeId).getMetrics().getCount(counterName))
                 .sum();
+    }
+
+    boolean pollUntil(BooleanSupplier condition, long timeoutMs) {
+        long deadlineMs = simulation.getNowMs() + timeoutMs;
+        while (!condition.getAsBoolean()) {
+            if (simulation.getNowMs() >= deadlineMs) {
+                return false;
+            }
+            simulation.runForMs(50);
+        }
+        return true;
     }
 
     private void replaceDisk(int nodeId) {

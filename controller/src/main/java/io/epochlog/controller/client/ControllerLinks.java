@@ -165,7 +165,7 @@ final class ControllerLinks {
                 silentTicks = 0;
             }
             sentReport = listener.createReport();
-            sendMessage(new BrokerMessage.Ping(sentReport));
+            sendMessage(new BrokerMessage.Ping(sentReport, false));
         }
 
         void sendMessage(BrokerMessage message) {

@@ -25,9 +25,15 @@ public sealed interface BrokerMessage {
         return new WireReader(bytes).readInt() == PROPOSE_TAG;
     }
 
-    /** Answered with {@code Status}. It opens each connection, and is repeated whenever {@code report} changes. */
+    /** Answered with {@code Status}. It opens each connection, and is repeated whenever {@code report} changes.
+     *
+     * @param requestsContacts set by another controller, which is answered with {@code Contacts}. It is no separate message,
+     *     because the sender does not know the connection's version yet.
+     */
     @WireTag(1)
-    record Ping(@Since(2) @Nullable MetadataReport report) implements BrokerMessage {}
+    record Ping(
+            @Since(2) @Nullable MetadataReport report,
+            @Since(2) boolean requestsContacts) implements BrokerMessage {}
 
     /**
      * R2. Repeated until answered with {@code Registered} or {@code Refused}.

@@ -82,6 +82,11 @@ public sealed interface ControllerMessage {
     @WireTag(8)
     record Probe() implements ControllerMessage {}
 
+    /** Tells another controller which brokers this one has heard recently. */
+    @WireTag(170)
+    @Since(2)
+    record Contacts(List<Integer> brokerIds) implements ControllerMessage {}
+
     /** The connection of the live {@code broker} has closed, so its process has probably ended. No safety rule depends on it. */
     @WireTag(190)
     @Since(2)

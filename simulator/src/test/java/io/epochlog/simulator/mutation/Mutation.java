@@ -96,6 +96,27 @@ enum Mutation {
             Patch.replaceCall(
                     "controller.PartitionTransitions#startEpoch -> getMinRecordOffset",
                     (code, _) -> code.pop().lconst_0())),
+    CONTROLLER_WITHOUT_BROKERS_STAYS_ACTIVE(
+            "P5", Patch.overrideResult("controller.ReachabilityCheck#runTick -> isMissingBrokers", false)),
+    ADDED_REPLICA_PREVENTS_HANDOVER(
+            "hands over",
+            Patch.replaceCall(
+                    "replication.InSyncSet#isCutOff -> size",
+                    (code, _) -> code.pop().iconst_0())),
+    ARRIVING_BYTES_ARE_NO_PROGRESS(
+            "a large batch commits",
+            Patch.overrideResult("replication.Subscription#sendCachedRun -> isLarge", false),
+            Patch.overrideResult("replication.Subscription#sendBatches -> isLarge", false),
+            Patch.replaceCall(
+                    "replication.FollowerSession$Link#handlePartialMessage -> getActiveMs",
+                    (code, _) -> code.pop().lconst_0())),
+    SUPERSEDED_PROCESS_REPLACES_SESSION(
+            "joins every ISR",
+            Patch.overrideResult("replication.LeaderSession$Handshake#openSession -> isSuperseded", false)),
+    SLOW_BROKER_IS_NOT_MARKED(
+            "leaves every ISR", Patch.overrideResult("controller.SlowBrokerPolicy#runRound -> justifiesMark", false)),
+    SLOW_BROKER_NEVER_REJOINS(
+            "P5", Patch.overrideResult("replication.InSyncSet#reviewMembers -> hasEnoughFastMembers", true)),
     LINEAGE_IGNORED(
             "was told to continue",
             Patch.overrideResult("replication.DivergenceLookup#searchLineage -> isEmpty", true));

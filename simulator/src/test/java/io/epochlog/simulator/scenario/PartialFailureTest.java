@@ -7,19 +7,13 @@ import static io.epochlog.simulator.scenario.Scenario.D;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.protocol.FollowerMessage;
-import io.epochlog.runtime.NodeRuntime;
-import io.epochlog.runtime.network.CloseReason;
-import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.runtime.network.PeerListener;
-import io.epochlog.runtime.network.PeerService;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.SupersededFollower;
 import io.epochlog.storage.StorageSettings;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +24,50 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Progress while a fault lasts that leaves every node running. Times are virtual. */
 final class PartialFailureTest {
     private static final long P5_LIMIT_MS = 5_000;
     private static final List<Integer> ASSIGNMENT = List.of(A, B, C);
+
+    @ParameterizedTest
+    @CsvSource({"3,3,both", "3,3,inbound", "3,3,outbound", "3,2,both", "9,2,both"})
+    void controllerThatMissesBrokersResignsInsteadOfFailingThem(int brokerCount, int missingCount, String direction) {
+        ClusterScenario scenario = new ClusterScenario(brokerCount, List.of(ASSIGNMENT));
+        int controllerId = scenario.cluster.findActiveControllerId();
+
+        for (int brokerId = 0; brokerId < missingCount; brokerId++) {
+            if (!direction.equals("outbound")) {
+                scenario.simulation.getNetwork().blockLink(brokerId, controllerId);
+            }
+            if (!direction.equals("inbound")) {
+                scenario.simulation.getNetwork().blockLink(controllerId, brokerId);
+            }
+        }
+        for (int round = 0; round < 50; round++) {
+            scenario.runForMs(200);
+            scenario.commitRecords(A, 1);
+        }
+
+        assertThat(scenario.cluster.findActiveControllerId()).isNotIn(controllerId, -1);
+        assertThat(scenario.cluster.getCount("controller_resignations_total")).isEqualTo(1);
+        assertThat(scenario.cluster.getCount("controller_broker_failures_total"))
+                .isZero();
+    }
+
+    @Test
+    void controllerStaysActiveWhenBrokersHaveReallyFailed() {
+        ClusterScenario scenario = new ClusterScenario();
+
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.cluster.getCount("controller_resignations_total")).isZero();
+        assertThat(scenario.cluster.getCount("controller_broker_failures_total"))
+                .isEqualTo(2);
+    }
 
     @Test
     void leaderWithoutItsIsrHandsOverAlthoughItHearsAnAddedReplica() {
@@ -91,31 +123,11 @@ final class PartialFailureTest {
     @Test
     void supersededProcessDoesNotDisturbItsReplacement() {
         ClusterScenario scenario = new ClusterScenario();
-        long oldIncarnation =
-                Objects.requireNonNull(scenario.getState().findIsrMember(C)).incarnation();
+        BrokerIncarnation oldIdentity =
+                Objects.requireNonNull(scenario.getState().findIsrMember(C));
         scenario.getNode(C).kill();
         scenario.startBrokers(C);
-        NodeRuntime runtime = scenario.getBroker(C).runtime();
-        List<ByteBuffer> responses = new ArrayList<>();
-        // What the old process does while it hears no controller.
-        runtime.loop()
-                .repeatEveryMs(
-                        100,
-                        () -> runtime.network()
-                                .connect(
-                                        A,
-                                        new Endpoint("broker" + A, 9093),
-                                        PeerService.REPLICATION,
-                                        new PeerListener() {
-                                            @Override
-                                            public void handleMessage(ByteBuffer message) {
-                                                responses.add(message);
-                                            }
-
-                                            @Override
-                                            public void handleClose(CloseReason reason) {}
-                                        })
-                                .sendMessage(FollowerMessage.CODEC, new FollowerMessage.Hello(oldIncarnation)));
+        SupersededFollower oldProcess = new SupersededFollower(scenario.cluster, oldIdentity);
 
         scenario.simulation.runUntil(scenario.cluster::isHealthy, 2_000);
         int version = scenario.getState().version();
@@ -123,7 +135,7 @@ final class PartialFailureTest {
 
         scenario.commitRecords(A, 1);
         assertThat(scenario.getState().version()).isEqualTo(version);
-        assertThat(responses).isEmpty();
+        assertThat(oldProcess.getResponseCount()).isZero();
     }
 
     /** R3: a leader that has proposed its start offset can append in neither epoch until a controller answers. */
