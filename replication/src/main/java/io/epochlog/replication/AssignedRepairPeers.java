@@ -30,8 +30,9 @@ public final class AssignedRepairPeers implements RepairPeers {
         this.controller = controller;
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
-            runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, connection::close);
-            return new RepairResponder(connection, localSource);
+            RepairResponder responder = new RepairResponder(connection, localSource, runtime.loop());
+runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
+return responder;
         });
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -146,6 +147,34 @@ final class Follower implements Role {
             throw createPhaseError("a snapshot at offset=" + snapshot.offset());
         }
         DeletionValidator.validateSnapshot(snapshot, log, getEpoch());
+        if (snapshot.producerFile() == null) {
+            installSnapshot(snapshot);
+        } else {
+            downloadSnapshot(snapshot);
+        }
+    }
+
+    /** After a failure the follower fetches again, and the leader offers its current snapshot. */
+    private void downloadSnapshot(LogSnapshot snapshot) {
+        BrokerState leader = context.controller().getImage().findBroker(session.getLeaderId());
+        if (leader == null) {
+            beginFetching();
+            return;
+        }
+        phase = new Downloading();
+        log.downloadSnapshot(snapshot,
+                new RemoteRepairSource(context.runtime(), session.getLeaderId(), leader.profile().peerEndpoint()),
+                () -> !(phase instanceof Downloading),
+                downloaded -> {
+                    if (downloaded != null) {
+                        installSnapshot(downloaded);
+                    } else if (phase instanceof Downloading) {
+                        beginFetching();
+                    }
+                });
+    }
+
+    private void installSnapshot(LogSnapshot snapshot) {
         context.metrics().snapshotInstalls.increment();
         log.installSnapshot(snapshot, log.getLogEndOffset() > getLogStartLimit(), beginRewrite());
     }
@@ -220,12 +249,14 @@ final class Follower implements Role {
                         + input + " in phase=" + phase.getClass().getSimpleName());
     }
 
-    /** Searching, then Rewriting if the log diverges, then Fetching. A snapshot leads back to Rewriting. */
+    /** Searching, then Rewriting if the log diverges, then Fetching. A snapshot leads back to Rewriting, a large one through Downloading. */
     private sealed interface Phase {}
 
     private record Searching(TruncationSearch search) implements Phase {}
 
-    private record Rewriting() implements Phase {}
+    private record Downloading() implements Phase {}
+
+private record Rewriting() implements Phase {}
 
     private record Fetching() implements Phase {}
 

@@ -59,7 +59,11 @@ final class FollowerSession {
         connect();
     }
 
-    long getLastContactMs() {
+    int getLeaderId() {
+return leader.brokerId();
+}
+
+long getLastContactMs() {
         return lastContactMs;
     }
 

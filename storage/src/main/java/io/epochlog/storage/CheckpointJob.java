@@ -23,6 +23,7 @@ final class CheckpointJob {
     private final long metadataIndex;
     private final boolean allPartitionsDamaged;
     private final List<PartitionId> damagedPartitions;
+private final Map<String, PartitionId> offeredFiles;
     private final List<PartitionId> deletedPartitions = new ArrayList<>();
     private final List<CapturedLog> capturedLogs = new ArrayList<>();
 
@@ -39,12 +40,14 @@ final class CheckpointJob {
         private final LogImage image;
         private final CachedBatches batches;
         private final @Nullable LogReplacement replacement;
+private final boolean keepsExpiredSegments;
         private LogFlush.@Nullable Result result;
 
         CapturedLog(LogState log) {
             this.log = log;
             image = log.beginCheckpoint();
             replacement = log.takeReplacement();
+keepsExpiredSegments = log.isRepairingProducers() && replacement == null;
             batches = log.getCachedBatches().shareFrom(image.storedLog().getEndOffset());
         }
 
@@ -65,6 +68,7 @@ final class CheckpointJob {
         metadataIndex = state.getMetadataIndex();
         allPartitionsDamaged = state.areAllPartitionsDamaged();
         damagedPartitions = state.listDamagedPartitions();
+offeredFiles = state.takeOfferedFiles();
         for (LogState log : state.takeDirtyLogs()) {
             if (log.isDeleted()) {
                 deletedPartitions.add(log.getPartitionId());
@@ -118,7 +122,7 @@ final class CheckpointJob {
                                 new SegmentPolicy(context.settings(), featureVersion),
                                 captured.image,
                                 previous.number() + 1)
-                        .writeFiles(new SegmentAppender.Source(captured.batches, view, logPlan), captured.replacement);
+                        .writeFiles(new SegmentAppender.Source(captured.batches, view, logPlan), captured.replacement, captured.keepsExpiredSegments);
             }
         }
     }
@@ -160,7 +164,8 @@ final class CheckpointJob {
                     captured.getResult().listWrittenSnapshots(),
                     image);
         }
-        List<ReleasedSegment> releasedSegments = new ArrayList<>(listUndeletedSegments());
+        offeredFiles.forEach((path, partitionId) -> obsoleteFiles.addOfferedFile(path, images.get(partitionId)));
+List<ReleasedSegment> releasedSegments = new ArrayList<>(listUndeletedSegments());
         obsoleteFiles.getSegments().stream()
                 .filter(released -> released.segment().hasExtents())
                 .forEach(releasedSegments::add);

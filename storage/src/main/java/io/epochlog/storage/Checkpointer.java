@@ -26,6 +26,7 @@ final class Checkpointer {
     private final CheckpointSchedule schedule;
     private final CheckpointWriter writer;
     private final FileCleanup cleanup;
+private final ProducerMerger producerMerger;
     private final BiConsumer<LogState, DamagedDataException> damageHandler;
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
     private Checkpoint checkpoint;
@@ -39,8 +40,8 @@ final class Checkpointer {
             StoreContext context,
             StoreLoader loader,
             WalWriter wal,
-            BiConsumer<LogState, DamagedDataException> damageHandler)
-            throws IOException {
+            BiConsumer<LogState, DamagedDataException> damageHandler, ProducerFiles producerFiles, ProducerMerger producerMerger) throws IOException {
+this.producerMerger = producerMerger;
         this.context = context;
         this.wal = wal;
         this.damageHandler = damageHandler;
@@ -49,7 +50,7 @@ final class Checkpointer {
         checkpoint = loader.getCheckpoint();
         schedule = new CheckpointSchedule(context, loader, wal);
         writer = loader.createCheckpointWriter();
-        cleanup = new FileCleanup(context);
+        cleanup = new FileCleanup(context, producerFiles::isCreatedByThisProcess);
         Checkpoint loaded = checkpoint;
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }
@@ -157,6 +158,7 @@ final class Checkpointer {
                 requestCleanup();
             }
             logsInCache.add(log);
+producerMerger.reviewLog(log);
         }
         cache.setCheckpointedAddress(checkpoint.walCursor().address());
         wal.releaseFiles(checkpoint);

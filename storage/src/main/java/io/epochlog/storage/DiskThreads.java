@@ -11,6 +11,7 @@ import java.util.function.Function;
 final class DiskThreads {
     private final EventLoop walThread;
     private final Worker maintenanceWorker;
+private final Worker producerWorker;
     private final List<Worker> writers = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
 
@@ -27,6 +28,7 @@ final class DiskThreads {
                 new FlushBuffers(runtime.disk()));
         walThread = runtime.threads().startLoop("wal");
         maintenanceWorker = startWorker.apply("storage-maintenance");
+producerWorker = startWorker.apply("producer-snapshots");
         for (int index = 0; index < settings.writerThreadCount(); index++) {
             writers.add(startWorker.apply("segment-writer-" + index));
         }
@@ -50,6 +52,11 @@ final class DiskThreads {
         return maintenanceWorker.thread();
     }
 
+    /** Returns the worker that merges and exports producer snapshots. One task can take many seconds. */
+    Worker getProducerWorker() {
+        return producerWorker;
+    }
+
     List<Worker> getWriters() {
         return writers;
     }
@@ -60,7 +67,7 @@ final class DiskThreads {
 
     /** Runs {@code task} on the maintenance thread after all reads submitted so far, so that it can delete their files. */
     void executeAfterReads(Runnable task) {
-        Runnable chain = () -> getMaintenanceThread().execute(task);
+        Runnable chain = () -> producerWorker.thread().execute(() -> getMaintenanceThread().execute(task));
         for (Reader reader : readers) {
             Runnable next = chain;
             chain = () -> reader.queue().executeAfterReads(next);

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.function.LongPredicate;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.segment.ExtentSet;
@@ -21,6 +22,7 @@ final class FileCleanup {
     private static final long MAX_TASK_MS = 10;
 
     private final StoreContext context;
+private final LongPredicate ownProducerFileIds;
     private final Deque<Step> steps = new ArrayDeque<>();
     private final List<Step> failedSteps = new ArrayList<>();
     private boolean running;
@@ -30,7 +32,8 @@ final class FileCleanup {
         void run() throws IOException;
     }
 
-    FileCleanup(StoreContext context) {
+    FileCleanup(StoreContext context, LongPredicate ownProducerFileIds) {
+this.ownProducerFileIds = ownProducerFileIds;
         this.context = context;
     }
 
@@ -50,7 +53,7 @@ final class FileCleanup {
         if (!orphansSearched) {
             // Only a crash leaves orphans, so each process lists the directories once.
             orphansSearched = true;
-            steps.add(() -> addOrphanSteps(new OrphanFiles(context.disk(), checkpoint, false)));
+            steps.add(() -> addOrphanSteps(new OrphanFiles(context.disk(), checkpoint, false, ownProducerFileIds)));
         }
         startSteps();
     }

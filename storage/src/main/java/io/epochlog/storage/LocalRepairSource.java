@@ -56,14 +56,11 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
             deliverResult(SnapshotCopy.UNAVAILABLE, callback);
             return;
         }
-        long generation = log.getGeneration();
-        context.readInBackground(
-                partitionId,
-                ReadPriority.REBUILD,
-                new SnapshotCapture(log, offset)::createSnapshot,
-                snapshot ->
-                        callback.accept(generation == log.getGeneration() ? new SnapshotCopy(snapshot, false) : null),
-                damage -> {
+        journal.getExports().exportSnapshot(log, offset, snapshot -> callback.accept(new SnapshotCopy(snapshot, false)), damage -> {
+if (damage == null) {
+callback.accept(null);
+return;
+}
                     journal.getRepairs().recordDamage(log, damage);
                     OffsetRange range = damage.getRange();
                     // Batches from the log start on can still be repaired.
@@ -71,9 +68,13 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
                             range == null || range.endOffset() <= offset
                                     ? SnapshotCopy.LOST
                                     : SnapshotCopy.UNAVAILABLE);
-                },
-                () -> callback.accept(null));
-    }
+});
+}
+
+@Override
+public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+journal.getExports().readBlocks(request, callback);
+}
 
     private static boolean holdsSameBatch(LogState log, RangeRequest request) {
         long offset = request.range().startOffset();

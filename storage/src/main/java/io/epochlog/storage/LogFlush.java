@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to one writer thread; blocks.
  */
 final class LogFlush {
-    private static final int ESTIMATED_ENTRIES_PER_BLOCK = 200;
+    
     private static final int MAX_SNAPSHOT_INTERVAL_FACTOR = 16;
 
     private final StoreContext context;
@@ -27,7 +27,8 @@ final class LogFlush {
     private final List<String> unsyncedPaths = new ArrayList<>();
     private final Set<String> unsyncedDirectories = new LinkedHashSet<>();
     private final List<Segment> droppedSegments = new ArrayList<>();
-    private StoredLog log;
+    private final ProducerRunWriter runWriter;
+private StoredLog log;
     private long nextFileId;
     private @Nullable DamagedDataException damage;
 
@@ -58,12 +59,13 @@ final class LogFlush {
         partitionId = image.partitionId();
         log = image.storedLog();
         nextFileId = checkpointNumber << DataDirectory.FILE_COUNTER_BITS;
+runWriter = new ProducerRunWriter(context, partitionId, policy.featureVersion(), () -> nextFileId++);
     }
 
-    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement) throws IOException {
+    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement, boolean keepsExpiredSegments) throws IOException {
         ByteBuffer installedState = log.startProducers().content();
         if (installedState != null) {
-            ProducerSnapshot snapshot = writeSnapshot(log.start().offset(), IndexCursor.START, installedState);
+            ProducerSnapshot snapshot = writeSnapshot(log.start().offset(), installedState);
             log = new StoredLog(log.start(), log.segments(), log.batchEpochs(), snapshot, snapshot, 0);
         }
         try {
@@ -78,11 +80,14 @@ final class LogFlush {
             applyReplacement(replacement);
         }
         try {
-            dropExpiredSegments();
+            if (!keepsExpiredSegments) {
+dropExpiredSegments();
+}
         } catch (DamagedDataException e) {
             damage = e;
         }
-        return new Result(
+        unsyncedPaths.addAll(runWriter.getCreatedPaths());
+return new Result(
                 new LogImage(partitionId, image.logStartOffset(), image.highWatermark(), image.history(), log),
                 unsyncedPaths,
                 unsyncedDirectories,
@@ -94,7 +99,7 @@ final class LogFlush {
     private void renewRecentSnapshot() throws IOException, DamagedDataException {
         long baseInterval = context.settings().producerSnapshotIntervalBatches();
         long interval = Math.clamp(
-                (long) log.recentProducers().blockCount() * ESTIMATED_ENTRIES_PER_BLOCK / 2,
+                log.recentProducers().countEntries() / 2,
                 baseInterval,
                 baseInterval * MAX_SNAPSHOT_INTERVAL_FACTOR);
         // Logs with equal rates must not all write their snapshots in the same checkpoint.
@@ -105,9 +110,10 @@ final class LogFlush {
                 || offset > image.highWatermark()) {
             return;
         }
-        ProducerSnapshot snapshot =
-                writeSnapshot(offset, log.segments().getLast().indexEnd(), encodeProducers(offset));
-        log = new StoredLog(log.start(), log.segments(), log.batchEpochs(), log.startProducers(), snapshot, 0);
+        ProducerSnapshot snapshot = convertSnapshot(
+                openStoredProducers().advanceSnapshot(offset, runWriter), log.segments().getLast().indexEnd());
+        long remainingBatchCount = snapshot.offset() == offset ? 0 : log.recentBatchCount();
+        log = new StoredLog(log.start(), log.segments(), log.batchEpochs(), log.startProducers(), snapshot, remainingBatchCount);
     }
 
     private void applyReplacement(LogReplacement replacement) throws IOException {
@@ -118,10 +124,9 @@ final class LogFlush {
         LogSnapshot prefix = replacement.prefix();
         if (prefix != null && prefix.offset() >= log.start().offset()) {
             log = replacer.splitAt(log, prefix.offset());
-            dropSegments(
-                    log.segments().size()
-                            - log.listSegmentsFrom(prefix.offset()).size(),
-                    prefix.producerState());
+            dropSegments(prefix.producerFile() != null
+                    ? prefix.toProducerSnapshot()
+                    : writeSnapshot(prefix.offset(), prefix.producerState()));
             dropRecentSnapshotIfDamaged();
         }
     }
@@ -143,9 +148,12 @@ final class LogFlush {
         return segments;
     }
 
+    /** Verifies only the runs that the start snapshot does not share. */
     private void dropRecentSnapshotIfDamaged() {
+        List<ProducerRun> runs = new ArrayList<>(log.recentProducers().listRuns());
+        runs.removeAll(log.startProducers().listRuns());
         try {
-            new StoredProducers(worker.segmentReader(), partitionId, log).verifySnapshot(log.recentProducers());
+            openStoredProducers().verifyRuns(runs);
         } catch (DamagedDataException e) {
             log = new StoredLog(
                     log.start(),
@@ -163,18 +171,22 @@ final class LogFlush {
         if (droppedCount == 0) {
             return;
         }
-        dropSegments(
-                droppedCount,
-                encodeProducers(log.segments().get(droppedCount - 1).endOffset()));
+        long offset = log.segments().get(droppedCount - 1).endOffset();
+        if (log.recentProducers().offset() <= offset) {
+            // Its runs become part of the start snapshot, which cannot be recomputed.
+            dropRecentSnapshotIfDamaged();
+        }
+        dropSegments(convertSnapshot(openStoredProducers().advanceSnapshot(offset, runWriter), IndexCursor.START));
     }
 
-    /** {@code producerState} is the state as of the end of the dropped segments. */
-    private void dropSegments(int droppedCount, ByteBuffer producerState) throws IOException {
+    /** Drops the segments below the offset of {@code snapshot}, a segment boundary. */
+    private void dropSegments(ProducerSnapshot snapshot) {
+        int droppedCount = log.segments().size() - log.listSegmentsFrom(snapshot.offset()).size();
         List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);
         RetentionMark start = droppedCount == 0
                 ? log.start()
                 : log.segments().get(droppedCount - 1).marks().getLast();
-        ProducerSnapshot snapshot = writeSnapshot(start.offset(), IndexCursor.START, producerState);
+        
         List<EpochEntry> epochs = log.batchEpochs();
         int firstEpochIndex =
                 Search.countPrefix(epochs.size(), index -> epochs.get(index).startOffset() <= start.offset()) - 1;
@@ -243,21 +255,26 @@ final class LogFlush {
         }
     }
 
-    private ByteBuffer encodeProducers(long offset) throws DamagedDataException {
-        return new StoredProducers(worker.segmentReader(), partitionId, log).encodeState(offset, List.of());
+    private StoredProducers openStoredProducers() {
+        return new StoredProducers(worker.segmentReader(), partitionId, log);
     }
 
-    private ProducerSnapshot writeSnapshot(long offset, IndexCursor indexCursor, ByteBuffer content)
-            throws IOException {
-        ProducerSnapshot snapshot = new ProducerSnapshot(
-                offset, nextFileId++, content.remaining() / ProducerBlocks.BLOCK_BYTES, indexCursor, null);
-        if (snapshot.hasFile()) {
-            String path = snapshot.getPath(partitionId);
-            try (DiskFile file = context.disk().open(path)) {
-                file.write(content.duplicate(), 0);
-            }
-            unsyncedPaths.add(path);
+    /** Returns {@code snapshot} in the form that the feature version persists. */
+    private ProducerSnapshot convertSnapshot(ProducerSnapshot snapshot, IndexCursor indexCursor) {
+        if (runWriter.getPolicy().allowsSeveralRuns()) {
+            return snapshot;
         }
-        return snapshot;
+        List<ProducerRun> runs = snapshot.runs();
+        return new ProducerSnapshot(snapshot.offset(), runs.isEmpty() ? 0 : runs.getFirst().fileId(),
+                runs.isEmpty() ? 0 : runs.getFirst().blockCount(), indexCursor, null, List.of());
+    }
+
+    private ProducerSnapshot writeSnapshot(long offset, ByteBuffer content) throws IOException {
+        long fileId = nextFileId++;
+        if (content.hasRemaining()) {
+            runWriter.writeBlocks(fileId, 0, content);
+        }
+        return new ProducerSnapshot(
+                offset, fileId, content.remaining() / ProducerBlocks.BLOCK_BYTES, IndexCursor.START, null, List.of());
     }
 }

@@ -54,7 +54,8 @@ final class LogRepair {
             damage.lostPrefixCount = 1;
             completeRepair(null);
         } else if (damage.prefixDamaged) {
-            new PrefixFetch(context, log, damage, brokerIds, this::completeRepair).start();
+            log.setRepairingProducers(true);
+new PrefixFetch(context, log, damage, brokerIds, this::completeRepair).start();
         } else {
             completeRepair(null);
         }
@@ -138,6 +139,9 @@ final class LogRepair {
 
     private void completeRepair(@Nullable LogSnapshot prefix) {
         boolean hasResult = !isCanceled() && (prefix != null || !batches.isEmpty());
+        if (!hasResult && prefix != null) {
+            context.journal().getProducerFiles().deleteFile(log.getPartitionId(), prefix.producerFile());
+        }
         callback.accept(hasResult ? LogReplacement.createFrom(batches, prefix) : null);
     }
 }

@@ -1,5 +1,7 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.codec.Since;
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -9,9 +11,27 @@ import java.util.List;
  * @param offset the base offset of the batch that contains the log start, or the log end if the log is empty
  * @param history the entries that start below {@code offset}
  * @param producerState the effect of all batches below {@code offset}, in an encoding that is private to storage
+ * @param producerFile if not null, holds that effect instead; see {@link PartitionLog#downloadSnapshot}
  */
-public record LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState) {
+public record LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState, @Since(2) @Nullable ProducerRun producerFile) {
     public static final LogSnapshot EMPTY = new LogSnapshot(0, List.of(), ByteBuffer.allocate(0));
+
+    public LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState) {
+        this(offset, history, producerState, null);
+    }
+
+    LogSnapshot withProducers(ProducerRun run) {
+        ByteBuffer content = run.content();
+        return content != null
+                ? new LogSnapshot(offset, history, content, null)
+                : new LogSnapshot(offset, history, EMPTY.producerState, run);
+    }
+
+    ProducerSnapshot toProducerSnapshot() {
+        return producerFile == null
+                ? ProducerSnapshot.createInMemory(offset, producerState)
+                : ProducerSnapshot.createFrom(offset, List.of(producerFile));
+    }
 
     /** Returns whether the components can belong to one log, which a snapshot from another node must be checked for. */
     public boolean isWellFormed() {
@@ -22,6 +42,9 @@ public record LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer prod
             }
             previous = entry;
         }
-        return previous.startOffset() <= offset && producerState.remaining() % ProducerBlocks.BLOCK_BYTES == 0;
+        boolean validFile = producerFile == null
+                || (producerFile.offset() == offset && producerFile.blockCount() > 0
+                        && producerFile.entryCount() > 0 && producerFile.content() == null);
+        return validFile && previous.startOffset() <= offset && producerState.remaining() % ProducerBlocks.BLOCK_BYTES == 0;
     }
 }

@@ -1,5 +1,7 @@
 package io.epochlog.storage;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Invariants;
@@ -33,6 +35,10 @@ final class LogState {
 
     private @Nullable LogReplacement replacement;
     private long replacementGeneration;
+    private boolean repairingProducers;
+
+    /** The merged runs that the next checkpoint adopts, by their inputs. */
+    private final Map<List<ProducerRun>, ProducerRun> producerMerges = new LinkedHashMap<>();
 
     LogState(LogImage image) {
         partitionId = image.partitionId();
@@ -171,10 +177,34 @@ final class LogState {
 
     /** Captures the log for a checkpoint. The image does not include the batches that are only cached. */
     LogImage beginCheckpoint() {
+storedLog = applyProducerMerges();
+producerMerges.clear();
         dirty = false;
         lowestTruncation = null;
         replacedSinceCheckpoint = false;
         return new LogImage(partitionId, logStartOffset, highWatermark, List.copyOf(history.getEntries()), storedLog);
+    }
+
+    void addProducerMerge(List<ProducerRun> inputs, ProducerRun merged) {
+        producerMerges.put(inputs, merged);
+    }
+
+    /** Returns the stored log with the merged runs that no checkpoint has adopted yet. */
+    StoredLog applyProducerMerges() {
+        StoredLog result = storedLog;
+        for (Map.Entry<List<ProducerRun>, ProducerRun> merge : producerMerges.entrySet()) {
+            result = result.replaceProducerRuns(merge.getKey(), merge.getValue());
+        }
+        return result;
+    }
+
+    /** Returns whether expired segments must stay, because a repair is fetching the producer state that precedes them. */
+    boolean isRepairingProducers() {
+        return repairingProducers;
+    }
+
+    void setRepairingProducers(boolean repairing) {
+        repairingProducers = repairing;
     }
 
     /** Has the next checkpoint apply {@code newReplacement}, unless the log is truncated first. */

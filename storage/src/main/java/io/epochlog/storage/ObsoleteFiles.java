@@ -32,6 +32,13 @@ final class ObsoleteFiles {
         return directories;
     }
 
+    /** Adds a file from {@link ProducerFiles} unless its log, which is null if it was deleted, names it. */
+    void addOfferedFile(String path, @Nullable LogImage image) {
+        if (image == null || !image.storedLog().listSnapshotPaths(image.partitionId()).contains(path)) {
+            snapshotPaths.add(path);
+        }
+    }
+
     void addDeletedLog(LogImage image) {
         addChangedLog(
                 image, List.of(), List.of(), image.withContent(List.of(), StoredLog.createFrom(LogSnapshot.EMPTY)));

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.function.LongPredicate;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.segment.ExtentSet;
 import java.io.IOException;
@@ -26,12 +27,17 @@ final class OrphanFiles {
     private final Disk disk;
     private final Checkpoint checkpoint;
     private final boolean includesLaterFiles;
+private final LongPredicate ownProducerFileIds;
     private final ExtentSet usedExtents;
     private final Map<String, LogImage> logsByDirectory = new HashMap<>();
     private final Set<String> releasedPaths = new HashSet<>();
 
-    /** While the store runs, {@code includesLaterFiles} is false: a file that a later checkpoint created may be in use. */
-    OrphanFiles(Disk disk, Checkpoint checkpoint, boolean includesLaterFiles) {
+    /**
+     * While the store runs, {@code includesLaterFiles} is false: a file may be in use if a later checkpoint created it, or
+     * this process's {@link ProducerFiles}, whose IDs satisfy {@code ownProducerFileIds}.
+     */
+    OrphanFiles(Disk disk, Checkpoint checkpoint, boolean includesLaterFiles, LongPredicate ownProducerFileIds) {
+this.ownProducerFileIds = ownProducerFileIds;
         this.disk = disk;
         this.checkpoint = checkpoint;
         this.includesLaterFiles = includesLaterFiles;
@@ -70,6 +76,9 @@ final class OrphanFiles {
     }
 
     private boolean isCreatedLater(long fileId) {
+if (fileId >= ProducerFiles.MIN_FILE_ID && fileId < Extent.FIRST_CONSECUTIVE_ID) {
+return ownProducerFileIds.test(fileId);
+}
         return fileId >= Extent.FIRST_CONSECUTIVE_ID
                 ? fileId - Extent.FIRST_CONSECUTIVE_ID >= checkpoint.extentCount()
                 : fileId >>> DataDirectory.FILE_COUNTER_BITS > checkpoint.number();

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.function.BooleanSupplier;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
@@ -133,6 +134,13 @@ public interface PartitionLog {
 
     /** Captures the state as of the log start (R11). The result is null if a concurrent change interfered. */
     void createSnapshot(Consumer<@Nullable LogSnapshot> callback);
+
+    /**
+     * Copies the producer file of {@code snapshot} from {@code source}, the replica that created it. A snapshot with such a
+     * file can be installed only in the form that {@code callback} gets, and the callback must install it. The result is
+     * null after a failure, or if {@code canceled} has become true.
+     */
+    void downloadSnapshot(LogSnapshot snapshot, RepairSource source, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback);
 
     /**
      * Atomically replaces the whole log by an empty one whose start, high watermark and end are the snapshot's offset.

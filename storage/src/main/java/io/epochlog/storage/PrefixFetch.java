@@ -24,11 +24,14 @@ final class PrefixFetch {
     private final Iterator<Integer> remainingBrokerIds;
     private final Consumer<@Nullable LogSnapshot> callback;
     private final long logStartOffset;
+private final long generation;
     private final List<Integer> lostBrokerIds = new ArrayList<>();
     private boolean lostLocally;
 
     /** From a replica that has deleted more, as a former leader can have. */
-    private @Nullable LogSnapshot laterSnapshot;
+    private @Nullable Offer laterOffer;
+
+private record Offer(LogSnapshot snapshot, RepairSource source) {}
 
     PrefixFetch(
             RepairContext context,
@@ -42,28 +45,54 @@ final class PrefixFetch {
         this.callback = callback;
         remainingBrokerIds = brokerIds.iterator();
         logStartOffset = log.getLogStartOffset();
+generation = log.getGeneration();
     }
 
     void start() {
         context.localSource().readSnapshot(log.getPartitionId(), logStartOffset, copy -> {
             lostLocally = copy != null && copy.lost();
-            handleCopy(copy);
+handleCopy(copy, context.localSource());
         });
     }
 
-    private void handleCopy(@Nullable SnapshotCopy copy) {
+    private void handleCopy(@Nullable SnapshotCopy copy, RepairSource source) {
         LogSnapshot snapshot = copy == null ? null : copy.snapshot();
         if (snapshot != null && matchesLog(snapshot)) {
             if (snapshot.offset() <= logStartOffset) {
-                callback.accept(snapshot);
+                downloadSnapshot(new Offer(snapshot, source), callback::accept, this::tryNextSource);
                 return;
             }
-            laterSnapshot = snapshot;
+            laterOffer = new Offer(snapshot, source);
         }
-        if (remainingBrokerIds.hasNext()) {
+        tryNextSource();
+    }
+
+    private void downloadSnapshot(Offer offer, Consumer<LogSnapshot> onSuccess, Runnable onFailure) {
+        if (offer.snapshot().producerFile() == null) {
+            onSuccess.accept(offer.snapshot());
+            return;
+        }
+        new SnapshotDownload(context.store(), context.journal(), log, offer.source(), this::isCanceled)
+                .downloadFile(offer.snapshot(), snapshot -> {
+                    if (snapshot == null) {
+                        onFailure.run();
+                    } else {
+                        onSuccess.accept(snapshot);
+                    }
+                });
+    }
+
+    private boolean isCanceled() {
+        return generation != log.getGeneration();
+    }
+
+    private void tryNextSource() {
+        if (isCanceled()) {
+            callback.accept(null);
+        } else if (remainingBrokerIds.hasNext()) {
             requestCopy(remainingBrokerIds.next());
-        } else if (laterSnapshot != null && laterSnapshot.offset() >= log.getLogStartOffset()) {
-            rewindSnapshot(laterSnapshot);
+        } else if (laterOffer != null) {
+            downloadSnapshot(laterOffer, this::rewindSnapshot, () -> callback.accept(null));
         } else if (lostLocally && context.peers().includesAllPeers(log.getPartitionId(), lostBrokerIds)) {
             salvageLocalState(++damage.lostPrefixCount > ATTEMPTS_BEFORE_OMISSION);
         } else {
@@ -75,14 +104,14 @@ final class PrefixFetch {
     private void requestCopy(int brokerId) {
         RepairSource source = context.peers().findSource(brokerId);
         if (source == null) {
-            handleCopy(null);
+            tryNextSource();
             return;
         }
         source.readSnapshot(log.getPartitionId(), logStartOffset, copy -> {
             if (copy != null && copy.lost()) {
                 lostBrokerIds.add(brokerId);
             }
-            handleCopy(copy);
+handleCopy(copy, source);
         });
     }
 
@@ -98,24 +127,20 @@ final class PrefixFetch {
     }
 
     private void rewindSnapshot(LogSnapshot later) {
+        if (later.offset() <= log.getLogStartOffset()) {
+            callback.accept(later);
+            return;
+        }
         SnapshotCapture capture = new SnapshotCapture(log);
-        context.store()
-                .readInBackground(
-                        log.getPartitionId(),
-                        ReadPriority.REBUILD,
-                        reader -> capture.rewindSnapshot(reader, later),
-                        snapshot -> callback.accept(snapshot),
-                        _ -> callback.accept(null),
-                        null);
+        ProducerFiles files = context.journal().getProducerFiles();
+        files.writeInBackground(log.getPartitionId(), (reader, writer) -> capture.rewindSnapshot(reader, writer, later),
+                LogSnapshot::producerFile, snapshot -> callback.accept(snapshot), _ -> callback.accept(null));
+        files.deleteFile(log.getPartitionId(), later.producerFile());
     }
 
     private void salvageLocalState(boolean omitsLostEntries) {
         ProducerStateSalvage salvage = new ProducerStateSalvage(log, omitsLostEntries);
-        context.store()
-                .readInBackground(
-                        log.getPartitionId(),
-                        ReadPriority.REBUILD,
-                        salvage::createSnapshot,
+        context.journal().getProducerFiles().writeInBackground(log.getPartitionId(), salvage::createSnapshot, LogSnapshot::producerFile,
                         snapshot -> {
                             if (omitsLostEntries) {
                                 LOG.error(
@@ -126,7 +151,6 @@ final class PrefixFetch {
                             }
                             callback.accept(snapshot);
                         },
-                        _ -> callback.accept(null),
-                        null);
+                        _ -> callback.accept(null));
     }
 }

@@ -17,66 +17,94 @@ final class ProducerBlocks {
 
     private static final int MAGIC = 0x454C5052;
     private static final int HEADER_BYTES = 16;
-    private static final int MAX_ENTRY_BYTES = 16 + 20 * ProducerEntry.MAX_BATCH_COUNT;
+    private static final int MAX_ENTRY_BYTES = 24 + 20 * ProducerEntry.MAX_BATCH_COUNT;
 
     private ProducerBlocks() {}
 
     /** Encodes entries, which arrive in ascending order. */
     static final class Builder {
-        private final List<ByteBuffer> payloads = new ArrayList<>();
-        private WireWriter writer = new WireWriter(BLOCK_BYTES);
+        private final long offset;
+        private final int featureVersion;
+        private final List<ByteBuffer> blocks = new ArrayList<>();
+        private final WireWriter writer = new WireWriter(BLOCK_BYTES);
+        private int blockCount;
+
+        /** The checksums are bound to {@code offset}. */
+        Builder(long offset, int featureVersion) {
+            this.offset = offset;
+            this.featureVersion = featureVersion;
+        }
 
         void addEntry(ProducerEntry entry) {
             if (writer.getSize() + MAX_ENTRY_BYTES > BLOCK_BYTES - HEADER_BYTES) {
                 completeBlock();
             }
-            entry.writeTo(writer);
+            entry.writeTo(writer, featureVersion);
         }
 
-        /** Returns the snapshot as of {@code offset}, to which its checksums are bound. */
-        ByteBuffer buildContent(long offset) {
-            completeBlock();
-            ByteBuffer content = ByteBuffer.allocate(payloads.size() * BLOCK_BYTES);
-            for (int index = 0; index < payloads.size(); index++) {
-                ByteBuffer payload = payloads.get(index);
-                content.position(index * BLOCK_BYTES).putInt(MAGIC).putInt(FileIo.FORMAT_VERSION);
-                content.putInt(computeChecksum(payload, offset, index))
-                        .putInt(payload.remaining())
-                        .put(payload);
-            }
-            return content.clear();
+        int getBlockCount() {
+            return blockCount;
         }
 
-        private void completeBlock() {
+        /** Returns the blocks that were completed since the last call. */
+        ByteBuffer takeBlocks() {
+            ByteBuffer content = FileIo.concatenateBuffers(blocks);
+            blocks.clear();
+            return content;
+        }
+
+        void completeBlock() {
             if (writer.getSize() > 0) {
-                payloads.add(writer.toBuffer());
-                writer = new WireWriter(BLOCK_BYTES);
+                ByteBuffer payload = writer.toBuffer();
+                blocks.add(ByteBuffer.allocate(BLOCK_BYTES)
+                        .putInt(MAGIC)
+                        .putInt(FileIo.FORMAT_VERSION)
+                        .putInt(computeChecksum(payload, offset, blockCount++))
+                        .putInt(payload.remaining())
+                        .put(payload)
+                        .clear());
+                writer.reset();
             }
         }
     }
 
     /** Parses the block at the position of {@code blocks}, which is number {@code index} of its snapshot, and skips it. */
     static List<ProducerEntry> parseBlock(ByteBuffer blocks, long offset, int index) throws DamagedDataException {
-        String description = "block=" + index + " of the producer snapshot at offset=" + offset;
-        if (blocks.remaining() < BLOCK_BYTES) {
-            throw new DamagedDataException(description + " is missing");
-        }
-        ByteBuffer block = blocks.slice(blocks.position(), BLOCK_BYTES);
-        blocks.position(blocks.position() + BLOCK_BYTES);
-        int length = block.getInt(12);
-        if (!isIntact(block, offset, index)) {
-            throw new DamagedDataException(
-                    description + " " + FileIo.describeDamage(block, MAGIC, FileIo.FORMAT_VERSION));
-        }
+        ByteBuffer payload = readPayload(blocks, offset, index);
         try {
             List<ProducerEntry> entries = new ArrayList<>();
-            for (WireReader reader = new WireReader(block.slice(HEADER_BYTES, length)); reader.hasRemaining(); ) {
+            for (WireReader reader = new WireReader(payload); reader.hasRemaining(); ) {
                 entries.add(ProducerEntry.readFrom(reader));
             }
             return entries;
         } catch (MalformedDataException e) {
-            throw new DamagedDataException(description + " is malformed", e);
+            throw new DamagedDataException(describeBlock(offset, index) + " is malformed", e);
         }
+    }
+
+    /** Verifies that {@code blocks}, whose position does not change, begins with {@code count} intact blocks. */
+    static void verifyBlocks(ByteBuffer blocks, long offset, int firstIndex, int count) throws DamagedDataException {
+        ByteBuffer remaining = blocks.duplicate();
+        for (int index = firstIndex; index < firstIndex + count; index++) {
+            readPayload(remaining, offset, index);
+        }
+    }
+
+    private static ByteBuffer readPayload(ByteBuffer blocks, long offset, int index) throws DamagedDataException {
+        if (blocks.remaining() < BLOCK_BYTES) {
+            throw new DamagedDataException(describeBlock(offset, index) + " is missing");
+        }
+        ByteBuffer block = blocks.slice(blocks.position(), BLOCK_BYTES);
+        blocks.position(blocks.position() + BLOCK_BYTES);
+        if (!isIntact(block, offset, index)) {
+            throw new DamagedDataException(
+                    describeBlock(offset, index) + " " + FileIo.describeDamage(block, MAGIC, FileIo.FORMAT_VERSION));
+        }
+        return block.slice(HEADER_BYTES, block.getInt(12));
+    }
+
+    private static String describeBlock(long offset, int index) {
+        return "block=" + index + " of the producer snapshot at offset=" + offset;
     }
 
     /** Corrects {@code block} if the flip of one bit makes it intact. */

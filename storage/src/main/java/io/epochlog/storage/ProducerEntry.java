@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
@@ -19,6 +20,9 @@ final class ProducerEntry {
 
     /** Stored above the epoch's 16 bits, where 0.1.0 ignores it. */
     private static final int DISCONTINUITY_FLAG = 1 << 16;
+
+    /** From feature version 2: {@link #startSequence} follows the epoch. Higher bits can announce further fields. */
+    private static final int START_SEQUENCE_FLAG = 1 << 17;
 
     private final long producerId;
     private final Deque<Batch> batches = new ArrayDeque<>(MAX_BATCH_COUNT + 1);
@@ -172,11 +176,15 @@ final class ProducerEntry {
         batches.removeIf(batch -> batch.baseOffset() >= offset);
     }
 
-    void writeTo(WireWriter writer) {
-        writer.writeLong(producerId)
-                .writeLong(isContinuous() ? epoch : epoch | DISCONTINUITY_FLAG)
-                .writeBoolean(wrapped)
-                .writeLong(batches.size());
+    void writeTo(WireWriter writer, int featureVersion) {
+        writer.writeLong(producerId);
+        if (featureVersion >= FeatureVersion.V2 && startSequence != 0 && !discontinuous) {
+            // An earlier run can hold the sequences before this one.
+            writer.writeLong(Short.toUnsignedInt(epoch) | START_SEQUENCE_FLAG).writeLong(startSequence);
+        } else {
+            writer.writeLong(isContinuous() ? epoch : epoch | DISCONTINUITY_FLAG);
+        }
+        writer.writeBoolean(wrapped).writeLong(batches.size());
         Batch previous = new Batch(0, 0, 0);
         for (Batch batch : batches) {
             writer.writeLong(batch.firstSequence() - previous.firstSequence())
@@ -191,6 +199,9 @@ final class ProducerEntry {
         int epochField = reader.readInt();
         entry.epoch = (short) epochField;
         entry.discontinuous = (epochField & DISCONTINUITY_FLAG) != 0;
+        if (epochField >= 0 && (epochField & START_SEQUENCE_FLAG) != 0) {
+            entry.startSequence = reader.readInt();
+        }
         entry.wrapped = reader.readBoolean();
         int batchCount = reader.readIndex(MAX_BATCH_COUNT + 1);
         if (batchCount == 0) {

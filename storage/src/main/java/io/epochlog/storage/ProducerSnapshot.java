@@ -1,11 +1,14 @@
 package io.epochlog.storage;
 
-import io.epochlog.metadata.PartitionId;
-import java.nio.ByteBuffer;
+import io.epochlog.runtime.codec.Since;
 import org.jspecify.annotations.Nullable;
-
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 /**
- * A log's producer state as of {@code offset}, in the format of {@link ProducerBlocks}.
+ * A log's producer state as of {@code offset}. Feature version 1 and the WAL hold it as one run, which {@code fileId},
+ * {@code blockCount} and {@code content} describe. Otherwise it consists of {@code runs}, oldest first.
  *
  * @param indexCursor where the batches from {@code offset} begin in the index of the segment that contains it
  * @param content the blocks of an installed snapshot until a checkpoint writes them to a file, else null
@@ -15,17 +18,41 @@ public record ProducerSnapshot(
         long fileId,
         int blockCount,
         IndexCursor indexCursor,
-        @Nullable ByteBuffer content) {
+        @Nullable ByteBuffer content,
+        @Since(2) List<ProducerRun> runs) {
+    private static final long ESTIMATED_ENTRIES_PER_BLOCK = 200;
+
     static ProducerSnapshot createInMemory(long offset, ByteBuffer content) {
         int blockCount = content.remaining() / ProducerBlocks.BLOCK_BYTES;
-        return new ProducerSnapshot(offset, 0, blockCount, IndexCursor.START, blockCount == 0 ? null : content.slice());
+        return new ProducerSnapshot(
+                offset, 0, blockCount, IndexCursor.START, blockCount == 0 ? null : content.slice(), List.of());
     }
 
-    boolean hasFile() {
-        return blockCount > 0 && content == null;
+    static ProducerSnapshot createFrom(long offset, List<ProducerRun> runs) {
+        return new ProducerSnapshot(offset, 0, 0, IndexCursor.START, null, List.copyOf(runs));
     }
 
-    String getPath(PartitionId partitionId) {
-        return DataDirectory.getLogFilePath(partitionId, fileId, "producers");
+    List<ProducerRun> listRuns() {
+        return blockCount == 0
+                ? runs
+                : List.of(new ProducerRun(
+                        offset, fileId, blockCount, blockCount * ESTIMATED_ENTRIES_PER_BLOCK, null, content));
+    }
+
+    /** Counts a producer once for each run that has it. */
+    long countEntries() {
+        return listRuns().stream().mapToLong(ProducerRun::entryCount).sum();
+    }
+
+    /** Returns the same state with {@code merged} in place of {@code inputs}, if it consists of those. */
+    ProducerSnapshot replaceRuns(List<ProducerRun> inputs, ProducerRun merged) {
+        List<ProducerRun> newRuns = new ArrayList<>(listRuns());
+        int index = Collections.indexOfSubList(newRuns, inputs);
+        if (index < 0) {
+            return this;
+        }
+        newRuns.subList(index, index + inputs.size()).clear();
+        newRuns.add(index, merged);
+        return createFrom(offset, newRuns);
     }
 }

@@ -1,5 +1,10 @@
 package io.epochlog.storage;
 
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.Disk;
 import java.nio.ByteBuffer;
@@ -11,7 +16,7 @@ import java.util.Objects;
  * The last resort once every replica has lost the producer state below its log start, without which the partition could never
  * accept a new producer again. It corrects single flipped bits in the snapshot, and if {@code omitsLostEntries} leaves out the
  * rest. That concerns only batches that retention or an operator has deleted. The constructor runs on the state thread, and
- * {@link #createSnapshot} on a reader thread.
+ * {@link #createSnapshot} in a task of {@link ProducerFiles}.
  */
 final class ProducerStateSalvage {
     private final PartitionId partitionId;
@@ -28,14 +33,18 @@ final class ProducerStateSalvage {
         capture = new SnapshotCapture(log);
     }
 
-    LogSnapshot createSnapshot(SegmentReader reader) throws DamagedDataException {
-        ProducerSnapshot snapshot = salvageSnapshot(reader.getDisk(), storedLog.startProducers());
+    LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException {
+        List<ProducerRun> runs = new ArrayList<>();
+        for (ProducerRun run : storedLog.startProducers().listRuns()) {
+            runs.add(writer.writeTransferableRun(salvageEntries(reader.getDisk(), run), run.offset()));
+        }
+        ProducerSnapshot snapshot = ProducerSnapshot.createFrom(storedLog.startProducers().offset(), runs);
         List<Segment> segments = new ArrayList<>();
         for (Segment segment : storedLog.segments()) {
             addReadableParts(reader, segment, segments);
         }
         return capture.createSnapshotFrom(
-                reader,
+                reader, writer,
                 new StoredLog(
                         storedLog.start(),
                         segments,
@@ -45,28 +54,30 @@ final class ProducerStateSalvage {
                         0));
     }
 
-    private ProducerSnapshot salvageSnapshot(Disk disk, ProducerSnapshot snapshot) throws DamagedDataException {
-        if (!snapshot.hasFile()) {
-            return snapshot;
-        }
-        ProducerBlocks.Builder builder = new ProducerBlocks.Builder();
-        for (int index = 0; index < snapshot.blockCount(); index++) {
-            try {
-                ByteBuffer block = FileIo.readRange(
-                        disk,
-                        snapshot.getPath(partitionId),
-                        false,
-                        ByteBuffer.allocate(ProducerBlocks.BLOCK_BYTES),
-                        (long) index * ProducerBlocks.BLOCK_BYTES);
-                ProducerBlocks.correctFlippedBit(block, snapshot.offset(), index);
-                ProducerBlocks.parseBlock(block, snapshot.offset(), index).forEach(builder::addEntry);
-            } catch (DamagedDataException e) {
-                if (!omitsLostEntries) {
-                    throw e;
-                }
+    private ProducerCursor salvageEntries(Disk disk, ProducerRun run) {
+        Iterator<Integer> blockIndexes = IntStream.range(0, run.blockCount()).iterator();
+        Deque<ProducerEntry> entries = new ArrayDeque<>();
+        return () -> {
+            while (entries.isEmpty() && blockIndexes.hasNext()) {
+                entries.addAll(salvageBlock(disk, run, blockIndexes.next()));
             }
+            return entries.pollFirst();
+        };
+    }
+
+    private List<ProducerEntry> salvageBlock(Disk disk, ProducerRun run, int index) throws DamagedDataException {
+        try {
+            ByteBuffer block = run.readBlocks(disk, partitionId, index, 1);
+            if (run.content() == null) {
+                ProducerBlocks.correctFlippedBit(block, run.offset(), index);
+            }
+            return ProducerBlocks.parseBlock(block, run.offset(), index);
+        } catch (DamagedDataException e) {
+            if (!omitsLostEntries) {
+                throw e;
+            }
+            return List.of();
         }
-        return ProducerSnapshot.createInMemory(snapshot.offset(), builder.buildContent(snapshot.offset()));
     }
 
     private void addReadableParts(SegmentReader reader, Segment segment, List<Segment> segments)

@@ -5,8 +5,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps producer IDs to their packed epoch and last sequence, in 16 bytes a slot with open addressing. A Bloom filter
- * covers the producers that are only on disk, so that a new producer is recognized without a read. Confined to one
+ * Maps producer IDs to their packed epoch and last sequence, in 16 bytes a slot with open addressing. Confined to one
  * thread at a time.
  */
 final class ProducerTable {
@@ -16,8 +15,7 @@ final class ProducerTable {
     /** The state must be computed from the log. */
     static final long NOT_RESIDENT = -2;
 
-    private static final int FILTER_BITS_PER_ENTRY = 16;
-    private static final int FILTER_HASH_COUNT = 6;
+    
 
     /** Pairs of the complemented producer ID, which is never 0, and the state. */
     private long[] slots = new long[4];
@@ -25,58 +23,20 @@ final class ProducerTable {
     private int size;
 
     /** Null if any producer may be on disk. */
-    private final long @Nullable [] filter;
+    private final @Nullable SpilledProducers spilled;
 
-    private long maxSpilledId = -1;
-
-    /** Collects all entries of a log and keeps the most recent. */
-    static final class Builder {
-        private final LongStream.Builder producerIds = LongStream.builder();
-        private final LongStream.Builder states = LongStream.builder();
-        private final LongStream.Builder lastOffsets = LongStream.builder();
-
-        void addEntry(ProducerEntry entry) {
-            producerIds.add(entry.getProducerId());
-            states.add(entry.getState());
-            lastOffsets.add(entry.getLastBaseOffset());
-        }
-
-        ProducerTable buildTable(int maxSize) {
-            long[] idArray = producerIds.build().toArray();
-            long[] stateArray = states.build().toArray();
-            long[] offsetArray = lastOffsets.build().toArray();
-            int spilledCount = Math.max(0, idArray.length - maxSize);
-            long maxSpilledOffset =
-                    spilledCount == 0 ? -1 : Arrays.stream(offsetArray).sorted().toArray()[spilledCount - 1];
-            long[] filter = new long[Math.ceilDiv(spilledCount * FILTER_BITS_PER_ENTRY, Long.SIZE)];
-            ProducerTable table = new ProducerTable(filter);
-            for (int index = 0; index < idArray.length; index++) {
-                if (offsetArray[index] > maxSpilledOffset) {
-                    table.putState(idArray[index], stateArray[index]);
-                    continue;
-                }
-                table.maxSpilledId = Math.max(table.maxSpilledId, idArray[index]);
-                for (int hashIndex = 0; hashIndex < FILTER_HASH_COUNT; hashIndex++) {
-                    int bit = getFilterBit(filter, idArray[index], hashIndex);
-                    filter[bit >>> 6] |= 1L << bit;
-                }
-            }
-            return table;
-        }
-    }
-
-    private ProducerTable(long @Nullable [] filter) {
-        this.filter = filter;
+    ProducerTable(@Nullable SpilledProducers spilled) {
+        this.spilled = spilled;
     }
 
     /** Returns an empty table, for a log whose files hold no producer state or unknown producer state. */
     static ProducerTable createEmpty(boolean hasStoredState) {
-        return new ProducerTable(hasStoredState ? null : new long[0]);
+        return new ProducerTable(hasStoredState ? null : SpilledProducers.NONE);
     }
 
     /** Returns whether the table knows which producers are on disk. */
     boolean isLoaded() {
-        return filter != null;
+        return spilled != null;
     }
 
     int getSize() {
@@ -88,7 +48,7 @@ final class ProducerTable {
         if (slots[slot] != 0) {
             return slots[slot + 1];
         }
-        return mayBeSpilled(producerId) ? NOT_RESIDENT : NO_BATCHES;
+        return spilled == null || spilled.mayContainId(producerId) ? NOT_RESIDENT : NO_BATCHES;
     }
 
     /** Returns the content of the slot at which the search for {@code producerId} starts. */
@@ -127,23 +87,7 @@ final class ProducerTable {
         return slot;
     }
 
-    private boolean mayBeSpilled(long producerId) {
-        if (filter == null) {
-            return true;
-        }
-        boolean present = producerId <= maxSpilledId;
-        for (int hashIndex = 0; present && hashIndex < FILTER_HASH_COUNT; hashIndex++) {
-            int bit = getFilterBit(filter, producerId, hashIndex);
-            present = (filter[bit >>> 6] & 1L << bit) != 0;
-        }
-        return present;
-    }
-
-    private static int getFilterBit(long[] filter, long producerId, int hashIndex) {
-        return Math.floorMod(computeHash(producerId * FILTER_HASH_COUNT + hashIndex), filter.length * Long.SIZE);
-    }
-
-    private static long computeHash(long value) {
+    static long computeHash(long value) {
         long hash = value * 0x9E3779B97F4A7C15L;
         hash = (hash ^ hash >>> 32) * 0xD6E8FEB86659FD93L;
         return hash ^ hash >>> 32;

@@ -14,6 +14,9 @@ final class ProducerTracker {
     private static final SequenceCheck NOT_LOADED = new SequenceCheck.NotLoaded();
     private static final int MAX_TABLE_SIZE = 1 << 16;
 
+    /** A table grows to this size only while damage or a slow disk prevents its rebuild. It is then discarded. */
+    private static final int OVERFLOW_TABLE_SIZE = 3 << 19;
+
     private final StoreContext context;
     private final LogState log;
     private final StoreState store;
@@ -71,7 +74,7 @@ final class ProducerTracker {
         }
         context.readInBackground(
                 log.getPartitionId(),
-                reader -> new StoredProducers(reader, log.getPartitionId(), storedLog).findEntry(producerId),
+                reader -> openStoredProducers(reader, storedLog, generation).findEntry(producerId),
                 entry -> completion.accept(new LoadResult(producerId, entry, storedLog.getEndOffset())),
                 damage -> {
                     reportDamage(generation, damage);
@@ -81,6 +84,9 @@ final class ProducerTracker {
 
     /** Adds the cached batches from {@code firstIndex} on to the table. */
     void handleAppend(int firstIndex) {
+        if (table.getSize() >= OVERFLOW_TABLE_SIZE) {
+            table = ProducerTable.createEmpty(true);
+        }
         addBatches(firstIndex);
         loadTableIfNeeded();
     }
@@ -175,10 +181,11 @@ final class ProducerTracker {
         tableOffset = storedLog.getEndOffset();
         long generation = log.getGeneration();
         int retainedSize = table.isLoaded() ? maxSize * 3 / 4 : maxSize;
-        context.metrics().producerTableLoads.increment();
+        ProducerRunPolicy policy = new ProducerRunPolicy(context.settings(), store.getFeatureVersion());
+context.metrics().producerTableLoads.increment();
         context.readInBackground(
                 log.getPartitionId(),
-                reader -> new StoredProducers(reader, log.getPartitionId(), storedLog).buildTable(retainedSize),
+                reader -> openStoredProducers(reader, storedLog, generation).buildTable(retainedSize, policy),
                 loadedTable -> {
                     loadingTable = false;
                     if (canOverlay(generation, storedLog.getEndOffset())) {
@@ -191,6 +198,12 @@ final class ProducerTracker {
                     loadingTable = false;
                     reportDamage(generation, damage);
                 });
+    }
+
+    /** Runs on the thread of {@code reader}. */
+    private StoredProducers openStoredProducers(SegmentReader reader, StoredLog storedLog, long generation) {
+        return new StoredProducers(reader, log.getPartitionId(), storedLog,
+                damage -> context.loop().execute(() -> reportDamage(generation, damage)));
     }
 
     /** Returns whether state that was read as of {@code offset} is still valid and all later batches are cached. */

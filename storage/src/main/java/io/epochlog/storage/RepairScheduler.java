@@ -166,6 +166,7 @@ final class RepairScheduler {
         damage.generation = log.getGeneration();
         new LogRepair(repairContext, log, damage, brokerIds, replacement -> {
                     fetchCount--;
+log.setRepairingProducers(false);
                     if (replacement == null) {
                         if (!damage.isEmpty() && !damage.isStalled()) {
                             LOG.warn(
@@ -215,6 +216,9 @@ final class RepairScheduler {
             }
             endRepair(damage, true);
         });
+        if (replacement.prefix() != null) {
+            journal.getProducerFiles().deleteFileIfUnused(log.getPartitionId(), replacement.prefix().producerFile());
+        }
     }
 
     private void endRepair(LogDamage damage, boolean progress) {

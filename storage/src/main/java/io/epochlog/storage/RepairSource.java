@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.nio.ByteBuffer;
 import io.epochlog.metadata.PartitionId;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,4 +14,7 @@ public interface RepairSource {
 
     /** Reads the state as of the requester's {@code logStartOffset}, or of the replica's first stored offset if that is higher. */
     void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback);
+
+    /** Reads a bounded part of a snapshot's producer file. The result is also null if the replica no longer has the file. */
+    void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback);
 }

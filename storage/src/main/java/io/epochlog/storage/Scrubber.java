@@ -183,18 +183,28 @@ final class Scrubber {
     }
 
     private void verifySnapshots(LogState log) {
+        verifyProducerBlocks(log, new ArrayDeque<>(log.getStoredLog().listProducerFiles()), 0);
+    }
+
+    /** Each read is bounded, because the other reads of its thread wait for it. */
+    private void verifyProducerBlocks(LogState log, Deque<ProducerRun> runs, int firstIndex) {
+        ProducerRun run = runs.peekFirst();
+        if (run == null || log.isDeleted()) {
+            selectNextLog();
+            return;
+        }
+        if (firstIndex >= run.blockCount() || !log.getStoredLog().listProducerFiles().contains(run)) {
+            runs.removeFirst();
+            verifyProducerBlocks(log, runs, 0);
+            return;
+        }
         long generation = log.getGeneration();
-        StoredLog storedLog = log.getStoredLog();
+        int blockCount = SegmentInspector.READ_BYTES / ProducerBlocks.BLOCK_BYTES;
         context.readInBackground(
                 log.getPartitionId(),
                 ReadPriority.SCRUB,
-                reader -> {
-                    StoredProducers producers = new StoredProducers(reader, log.getPartitionId(), storedLog);
-                    producers.verifySnapshot(storedLog.startProducers());
-                    producers.verifySnapshot(storedLog.recentProducers());
-                    return storedLog;
-                },
-                _ -> selectNextLog(),
+                reader -> run.readVerifiedBlocks(reader.getDisk(), log.getPartitionId(), firstIndex, blockCount),
+                _ -> verifyProducerBlocks(log, runs, firstIndex + blockCount),
                 damage -> {
                     reportDamage(log, generation, damage);
                     selectNextLog();

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.io.IOException;
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -7,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * R11: a log's state as of its log start. The constructor runs on the state thread, and {@link #createSnapshot} on a
- * reader thread.
+ * R11: a log's state as of its log start. The constructor runs on the state thread, and {@link #createSnapshot} in a
+ * task of {@link ProducerFiles}.
  */
 final class SnapshotCapture {
     private final PartitionId partitionId;
@@ -30,12 +31,12 @@ final class SnapshotCapture {
         cachedBatches = log.getCachedBatches().copyFrom(storedLog.getEndOffset());
     }
 
-    LogSnapshot createSnapshot(SegmentReader reader) throws DamagedDataException {
-        return createSnapshotFrom(reader, storedLog);
+    LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException {
+        return createSnapshotFrom(reader, writer, storedLog);
     }
 
     /** Like {@link #createSnapshot}, with the stored producer state taken from {@code producerSource}. */
-    LogSnapshot createSnapshotFrom(SegmentReader reader, StoredLog producerSource) throws DamagedDataException {
+    LogSnapshot createSnapshotFrom(SegmentReader reader, ProducerRunWriter writer, StoredLog producerSource) throws IOException, DamagedDataException {
         long offset = findBaseOffset(reader);
         Map<Long, ProducerEntry> overlay = new HashMap<>();
         int endIndex = cachedBatches.findIndex(offset);
@@ -46,26 +47,27 @@ final class SnapshotCapture {
             }
         }
         return buildSnapshot(
-                offset, new StoredProducers(reader, partitionId, producerSource).encodeState(offset, overlay.values()));
+                offset, new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));
     }
 
     /**
      * Derives the snapshot from one of a {@code later} offset of the same log. It lacks the producers' batches that those in
      * between have displaced, and which applying them displaces again.
      */
-    LogSnapshot rewindSnapshot(SegmentReader reader, LogSnapshot later) throws DamagedDataException {
+    LogSnapshot rewindSnapshot(SegmentReader reader, ProducerRunWriter writer, LogSnapshot later) throws IOException, DamagedDataException {
         long offset = findBaseOffset(reader);
-        ProducerBlocks.Builder builder = new ProducerBlocks.Builder();
-        ByteBuffer blocks = later.producerState().duplicate();
-        for (int index = 0; blocks.hasRemaining(); index++) {
-            for (ProducerEntry entry : ProducerBlocks.parseBlock(blocks, later.offset(), index)) {
+        ProducerCursor laterEntries = new ProducerMergeCursor(
+                reader.getDisk(), partitionId, later.toProducerSnapshot().listRuns(), List.of());
+        ProducerCursor entries = () -> {
+            for (ProducerEntry entry = laterEntries.readEntry(); entry != null; entry = laterEntries.readEntry()) {
                 entry.removeBatchesFrom(offset);
                 if (!entry.isEmpty()) {
-                    builder.addEntry(entry);
+                    return entry;
                 }
             }
-        }
-        return buildSnapshot(offset, builder.buildContent(offset));
+            return null;
+        };
+        return buildSnapshot(offset, writer.writeTransferableRun(entries, offset));
     }
 
     private long findBaseOffset(SegmentReader reader) throws DamagedDataException {
@@ -75,10 +77,10 @@ final class SnapshotCapture {
                 : cachedBatches.getBaseOffset(cachedBatches.findIndex(logStartOffset));
     }
 
-    private LogSnapshot buildSnapshot(long offset, ByteBuffer producerState) {
+    private LogSnapshot buildSnapshot(long offset, ProducerRun producers) {
         return new LogSnapshot(
                 offset,
                 history.stream().filter(entry -> entry.startOffset() < offset).toList(),
-                producerState);
+                LogSnapshot.EMPTY.producerState()).withProducers(producers);
     }
 }

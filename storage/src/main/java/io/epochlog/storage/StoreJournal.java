@@ -21,6 +21,8 @@ final class StoreJournal {
     private final Checkpointer checkpointer;
     private final DiskSpaceMonitor diskSpace;
     private final RepairScheduler repairs;
+private final ProducerFiles producerFiles;
+private final SnapshotExports exports;
     private @Nullable StorageListener listener;
     private long metadataIndex;
 
@@ -30,6 +32,8 @@ final class StoreJournal {
         cache = loader.getCache();
         diskSpace = new DiskSpaceMonitor(context);
         repairs = new RepairScheduler(context, this);
+producerFiles = new ProducerFiles(context, this, loader);
+exports = new SnapshotExports(context, this);
         WalFileSet files = new WalFileSet(
                 context.disk(),
                 context.settings(),
@@ -42,7 +46,7 @@ final class StoreJournal {
                 loader.getWalEnd().address());
         wal = new WalWriter(
                 context, cache, files, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
-        checkpointer = new Checkpointer(context, loader, wal, this::reportDamage);
+        checkpointer = new Checkpointer(context, loader, wal, this::reportDamage, producerFiles, new ProducerMerger(context, this));
     }
 
     StoreState getState() {
@@ -65,7 +69,15 @@ final class StoreJournal {
         return diskSpace;
     }
 
-    RepairScheduler getRepairs() {
+    ProducerFiles getProducerFiles() {
+return producerFiles;
+}
+
+SnapshotExports getExports() {
+return exports;
+}
+
+RepairScheduler getRepairs() {
         return repairs;
     }
 

@@ -192,12 +192,12 @@ final class StoreLoader implements WalFrames.EntryHandler {
                 }
             }
         }
-        ProducerSnapshot snapshot = log.getStoredLog().startProducers();
-        if (snapshot.hasFile()) {
+        for (ProducerRun run : log.getStoredLog().startProducers().listRuns()) {
+if (run.content() == null) {
             checkFileSize(
                     partitionId,
-                    snapshot.getPath(partitionId),
-                    (long) snapshot.blockCount() * ProducerBlocks.BLOCK_BYTES);
+                    run.getPath(partitionId), (long) run.blockCount() * ProducerBlocks.BLOCK_BYTES);
+}
         }
     }
 

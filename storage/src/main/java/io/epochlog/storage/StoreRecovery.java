@@ -81,7 +81,7 @@ final class StoreRecovery {
             FileIo.copyFile(disk, path, DataDirectory.getQuarantinePath(path, label));
         }
         // The lost state may have named these files, so they are no evidence of a deletion.
-        OrphanFiles orphans = new OrphanFiles(disk, loader.getCheckpoint(), true);
+        OrphanFiles orphans = new OrphanFiles(disk, loader.getCheckpoint(), true, _ -> false);
         List<String> directories = orphans.listDirectories();
         for (String directory : directories) {
             for (String path : orphans.listOrphans(directory)) {

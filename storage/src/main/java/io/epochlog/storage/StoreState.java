@@ -19,7 +19,8 @@ final class StoreState {
     private final Map<PartitionId, LogState> logs = new LinkedHashMap<>();
     private final Set<PartitionId> damagedPartitions = new TreeSet<>();
     private List<LogState> dirtyLogs = new ArrayList<>();
-    private long metadataIndex;
+    private Map<String, PartitionId> offeredFiles = new LinkedHashMap<>();
+private long metadataIndex;
     private int featureVersion;
     private long residentProducerCount;
     private boolean allPartitionsDamaged;
@@ -104,6 +105,17 @@ final class StoreState {
     List<LogState> takeDirtyLogs() {
         List<LogState> result = dirtyLogs;
         dirtyLogs = new ArrayList<>();
+        return result;
+    }
+
+    /** See {@link ProducerFiles#deleteFileIfUnused}. */
+    void addOfferedFile(String path, PartitionId partitionId) {
+        offeredFiles.put(path, partitionId);
+    }
+
+    Map<String, PartitionId> takeOfferedFiles() {
+        Map<String, PartitionId> result = offeredFiles;
+        offeredFiles = new LinkedHashMap<>();
         return result;
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.stream.Stream;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.segment.SegmentList;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public record StoredLog(
     }
 
     static StoredLog createFrom(LogSnapshot snapshot) {
-        ProducerSnapshot producers = ProducerSnapshot.createInMemory(snapshot.offset(), snapshot.producerState());
+        ProducerSnapshot producers = snapshot.toProducerSnapshot();
         return new StoredLog(new RetentionMark(snapshot.offset(), 0, 0), List.of(), List.of(), producers, producers, 0);
     }
 
@@ -50,7 +51,7 @@ public record StoredLog(
     }
 
     boolean hasProducerState() {
-        return !segments.isEmpty() || startProducers.blockCount() > 0;
+        return !segments.isEmpty() || !startProducers.listRuns().isEmpty();
     }
 
     /** Returns the segments that end after {@code offset}. */
@@ -104,13 +105,20 @@ public record StoredLog(
                 : new StoredLog(start, keptSegments, keptEpochs, startProducers, startProducers, Integer.MAX_VALUE);
     }
 
+    StoredLog replaceProducerRuns(List<ProducerRun> inputs, ProducerRun merged) {
+        return new StoredLog(start, segments, batchEpochs, startProducers.replaceRuns(inputs, merged),
+                recentProducers.replaceRuns(inputs, merged), recentBatchCount);
+    }
+
+    /** Returns the runs of both snapshots that are in files. */
+    List<ProducerRun> listProducerFiles() {
+        return Stream.concat(startProducers.listRuns().stream(), recentProducers.listRuns().stream())
+                .filter(run -> run.content() == null)
+                .distinct()
+                .toList();
+    }
+
     List<String> listSnapshotPaths(PartitionId partitionId) {
-        List<String> paths = new ArrayList<>();
-        for (ProducerSnapshot snapshot : List.of(startProducers, recentProducers)) {
-            if (snapshot.hasFile()) {
-                paths.add(snapshot.getPath(partitionId));
-            }
-        }
-        return paths;
+        return listProducerFiles().stream().map(run -> run.getPath(partitionId)).toList();
     }
 }

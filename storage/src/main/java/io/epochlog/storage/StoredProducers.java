@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.io.IOException;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.segment.IndexPage;
 import java.nio.ByteBuffer;
@@ -18,24 +19,38 @@ import org.slf4j.LoggerFactory;
 /**
  * Computes the producer state of a {@link StoredLog} from a snapshot and the producer fields in the segment indexes.
  * Confined to the thread of {@code reader}; every method blocks.
+ *
+ * @param recentDamageListener gets damage of the recent snapshot that its next renewal may not remove
  */
-record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog log) {
+record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog log, Consumer<DamagedDataException> recentDamageListener) {
     private static final Logger LOG = LoggerFactory.getLogger(StoredProducers.class);
     private static final int BLOCKS_PER_READ = 256;
     private static final int INDEX_PAGES_PER_RANGE = 16;
 
+    /** Bounds the delay of a checkpoint, to the end of the current segment. */
+    private static final int MAX_LARGE_RUNS_PER_FLUSH = 16;
+
     /** A computation that can start from either snapshot. */
-    private interface Query<T> {
-        T computeFrom(ProducerSnapshot snapshot) throws DamagedDataException;
+    private interface Query<T, E extends Exception> {
+        T computeFrom(ProducerSnapshot snapshot) throws DamagedDataException, E;
+    }
+
+    /** The state as of {@code offset}: that of {@code runs}, followed by {@code changes}. */
+    private record PendingState(long offset, List<ProducerRun> runs, Map<Long, ProducerEntry> changes) {}
+
+    StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog log) {
+        this(reader, partitionId, log, _ -> {});
     }
 
     /** Returns the producer's entry as of the stored end; it is empty for an unknown producer. */
     ProducerEntry findEntry(long producerId) throws DamagedDataException {
         return runQuery(log.getEndOffset(), snapshot -> {
             ProducerEntry entry = searchSnapshot(snapshot, producerId);
-            collectChanges(snapshot, log.getEndOffset(), id -> id == producerId)
-                    .values()
-                    .forEach(entry::addEntry);
+            visitBatchesAfter(snapshot, (id, epoch, firstSequence, recordCount, baseOffset) -> {
+                if (id == producerId) {
+                    entry.addBatch(epoch, firstSequence, recordCount, baseOffset);
+                }
+            });
             return entry;
         });
     }
@@ -56,29 +71,59 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
         return range.buildRange();
     }
 
-    /** Returns the encoded state as of {@code offset}, a batch boundary; {@code overlay} covers any batches past the stored end. */
-    ByteBuffer encodeState(long offset, Collection<ProducerEntry> overlay) throws DamagedDataException {
+    /**
+     * Writes the snapshot as of {@code offset}, the end of a segment. If very many producers have changed, the result is as
+     * of the end of an earlier segment.
+     */
+    ProducerSnapshot advanceSnapshot(long offset, ProducerRunWriter writer) throws IOException, DamagedDataException {
         return runQuery(offset, snapshot -> {
-            ProducerBlocks.Builder builder = new ProducerBlocks.Builder();
-            visitState(snapshot, offset, overlay, builder::addEntry);
-            return builder.buildContent(offset);
+            int maxRunCount = writer.getPolicy().allowsSeveralRuns() ? MAX_LARGE_RUNS_PER_FLUSH : Integer.MAX_VALUE;
+            PendingState state = collectChanges(snapshot, offset, writer, maxRunCount);
+            return ProducerSnapshot.createFrom(
+                    state.offset(), writer.addChanges(state.runs(), state.changes().values(), state.offset()));
+        });
+    }
+
+    /** Writes the state as of {@code offset}, a batch boundary, as one run; {@code overlay} covers any batches past the stored end. */
+    ProducerRun exportState(long offset, Collection<ProducerEntry> overlay, ProducerRunWriter writer)
+            throws IOException, DamagedDataException {
+        return runQuery(offset, snapshot -> {
+            PendingState state = collectChanges(snapshot, offset, writer, Integer.MAX_VALUE);
+            overlay.forEach(entry -> state.changes()
+                    .computeIfAbsent(entry.getProducerId(), ProducerEntry::new)
+                    .addEntry(entry));
+            return writer.writeTransferableRun(
+                    new ProducerMergeCursor(reader.getDisk(), partitionId, state.runs(), state.changes().values()),
+                    offset);
         });
     }
 
     /** Returns a table with at most {@code maxSize} entries as of the stored end, the most recently active ones. */
-    ProducerTable buildTable(int maxSize) throws DamagedDataException {
+    ProducerTable buildTable(int maxSize, ProducerRunPolicy policy) throws DamagedDataException {
         return runQuery(log.getEndOffset(), snapshot -> {
-            ProducerTable.Builder builder = new ProducerTable.Builder();
-            visitState(snapshot, log.getEndOffset(), List.of(), builder::addEntry);
-            return builder.buildTable(maxSize);
+            ProducerTableBuilder builder = new ProducerTableBuilder(maxSize);
+            builder.addRuns(reader.getDisk(), partitionId, snapshot.listRuns(), policy);
+            visitBatchesAfter(snapshot, (producerId, epoch, firstSequence, recordCount, baseOffset) -> {
+                int lastSequence = ProducerEntry.addToSequence(firstSequence, recordCount - 1);
+                builder.putState(producerId, ProducerEntry.packState(epoch, lastSequence), baseOffset);
+            });
+            return builder.buildTable();
         });
     }
 
     void verifySnapshot(ProducerSnapshot snapshot) throws DamagedDataException {
-        visitState(snapshot, snapshot.offset(), List.of(), entry -> {});
+        verifyRuns(snapshot.listRuns());
     }
 
-    private <T> T runQuery(long offset, Query<T> query) throws DamagedDataException {
+    void verifyRuns(List<ProducerRun> runs) throws DamagedDataException {
+        for (ProducerRun run : runs) {
+            for (int index = 0; index < run.blockCount(); index += BLOCKS_PER_READ) {
+                run.readVerifiedBlocks(reader.getDisk(), partitionId, index, BLOCKS_PER_READ);
+            }
+        }
+    }
+
+    private <T, E extends Exception> T runQuery(long offset, Query<T, E> query) throws DamagedDataException, E {
         ProducerSnapshot recent = log.recentProducers();
         if (recent.offset() > log.start().offset() && recent.offset() <= offset) {
             try {
@@ -88,68 +133,71 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
                         "Recomputing the producer state of partition={} from its start: {}",
                         partitionId,
                         e.getMessage());
+                if (recent.listRuns().size() > 1 && e.getRange() == null) {
+                    recentDamageListener.accept(e);
+                }
             }
         }
         return query.computeFrom(log.startProducers());
     }
 
-    /** Visits all entries as of {@code offset} in ascending order. */
-    private void visitState(
-            ProducerSnapshot snapshot, long offset, Collection<ProducerEntry> overlay, Consumer<ProducerEntry> visitor)
+    private void visitBatchesAfter(ProducerSnapshot snapshot, SegmentIndex.ProducerBatchVisitor visitor)
             throws DamagedDataException {
-        Map<Long, ProducerEntry> changesById = new TreeMap<>(collectChanges(snapshot, offset, id -> true));
-        overlay.forEach(entry -> changesById
-                .computeIfAbsent(entry.getProducerId(), ProducerEntry::new)
-                .addEntry(entry));
-        Deque<ProducerEntry> changes = new ArrayDeque<>(changesById.values());
-        ByteBuffer blocks = ByteBuffer.allocate(0);
-        for (int index = 0; index < snapshot.blockCount(); index++) {
-            if (index % BLOCKS_PER_READ == 0) {
-                blocks = readBlocks(snapshot, index, Math.min(BLOCKS_PER_READ, snapshot.blockCount() - index));
-            }
-            for (ProducerEntry entry : ProducerBlocks.parseBlock(blocks, snapshot.offset(), index)) {
-                while (!changes.isEmpty() && changes.getFirst().getProducerId() < entry.getProducerId()) {
-                    visitor.accept(changes.removeFirst());
-                }
-                if (!changes.isEmpty() && changes.getFirst().getProducerId() == entry.getProducerId()) {
-                    entry.addEntry(changes.removeFirst());
-                }
-                visitor.accept(entry);
-            }
+        for (Segment segment : log.listSegmentsFrom(snapshot.offset())) {
+            reader.getIndexReader().visitProducerBatches(partitionId, segment, snapshot.offset(), Long.MAX_VALUE, visitor);
         }
-        changes.forEach(visitor);
     }
 
-    private Map<Long, ProducerEntry> collectChanges(ProducerSnapshot snapshot, long endOffset, LongPredicate selector)
-            throws DamagedDataException {
+    /** Moves the changes to a run whenever they fill a large one, and stops after the segment that fills {@code maxRunCount}. */
+    private PendingState collectChanges(
+            ProducerSnapshot snapshot, long endOffset, ProducerRunWriter writer, int maxRunCount)
+            throws IOException, DamagedDataException {
+        IndexReader indexReader = reader.getIndexReader();
+        List<ProducerRun> runs = snapshot.listRuns();
         Map<Long, ProducerEntry> changes = new HashMap<>();
-        for (Segment segment : log.listSegmentsFrom(snapshot.offset())) {
+        SegmentIndex.ProducerBatchVisitor visitor = (producerId, epoch, firstSequence, recordCount, baseOffset) ->
+                changes.computeIfAbsent(producerId, ProducerEntry::new)
+                        .addBatch(epoch, firstSequence, recordCount, baseOffset);
+        long offset = snapshot.offset();
+        int runCount = 0;
+        for (Segment segment : log.listSegmentsFrom(offset)) {
             if (segment.baseOffset() >= endOffset) {
                 break;
             }
-            reader.getIndexReader()
-                    .visitProducerBatches(
-                            partitionId,
-                            segment,
-                            snapshot.offset(),
-                            endOffset,
-                            (producerId, epoch, firstSequence, recordCount, baseOffset) -> {
-                                if (selector.test(producerId)) {
-                                    changes.computeIfAbsent(producerId, ProducerEntry::new)
-                                            .addBatch(epoch, firstSequence, recordCount, baseOffset);
-                                }
-                            });
+            if (runCount >= maxRunCount) {
+                return new PendingState(offset, runs, changes);
+            }
+            for (IndexPage page : indexReader.listPages(partitionId, segment, offset, endOffset)) {
+                long pageEndOffset = Math.min(page.end().offset(), Math.min(segment.endOffset(), endOffset));
+                indexReader.visitProducerBatches(partitionId, segment, offset, pageEndOffset, visitor);
+                offset = pageEndOffset;
+                if (changes.size() >= writer.getPolicy().getLargeEntryCount()) {
+                    runs = writer.addChanges(runs, changes.values(), offset);
+                    changes.clear();
+                    runCount++;
+                }
+            }
         }
-        return changes;
+        return new PendingState(endOffset, runs, changes);
     }
 
     private ProducerEntry searchSnapshot(ProducerSnapshot snapshot, long producerId) throws DamagedDataException {
+        ProducerEntry entry = new ProducerEntry(producerId);
+        for (ProducerRun run : snapshot.listRuns()) {
+            if (run.mayContainId(producerId)) {
+                entry.addEntry(searchRun(run, producerId));
+            }
+        }
+        return entry;
+    }
+
+    private ProducerEntry searchRun(ProducerRun run, long producerId) throws DamagedDataException {
         int low = 0;
-        int high = snapshot.blockCount();
+        int high = run.blockCount();
         while (low < high) {
             int middle = (low + high) >>> 1;
             List<ProducerEntry> entries =
-                    ProducerBlocks.parseBlock(readBlocks(snapshot, middle, 1), snapshot.offset(), middle);
+                    ProducerBlocks.parseBlock(run.readBlocks(reader.getDisk(), partitionId, middle, 1), run.offset(), middle);
             if (producerId < entries.getFirst().getProducerId()) {
                 high = middle;
             } else if (producerId > entries.getLast().getProducerId()) {
@@ -164,13 +212,5 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
         return new ProducerEntry(producerId);
     }
 
-    private ByteBuffer readBlocks(ProducerSnapshot snapshot, int firstIndex, int count) throws DamagedDataException {
-        int position = firstIndex * ProducerBlocks.BLOCK_BYTES;
-        int length = count * ProducerBlocks.BLOCK_BYTES;
-        ByteBuffer content = snapshot.content();
-        return content != null
-                ? content.slice(position, length)
-                : FileIo.readRange(
-                        reader.getDisk(), snapshot.getPath(partitionId), false, ByteBuffer.allocate(length), position);
-    }
+    
 }

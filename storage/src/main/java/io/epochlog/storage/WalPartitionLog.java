@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.function.BooleanSupplier;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Invariants;
@@ -179,7 +180,7 @@ final class WalPartitionLog implements PartitionLog {
 
     @Override
     public long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
-        return log.findRetentionOffset(nowMs, retentionMs, retentionBytes);
+        return journal.getExports().isLogStartInUse(log) ? getLogStartOffset() : log.findRetentionOffset(nowMs, retentionMs, retentionBytes);
     }
 
     @Override
@@ -290,8 +291,21 @@ final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void createSnapshot(Consumer<@Nullable LogSnapshot> callback) {
-        SnapshotCapture capture = new SnapshotCapture(log);
-        this.<LogSnapshot>readFiles(capture::createSnapshot, callback, () -> callback.accept(null));
+        if (log.isDeleted()) {
+            context.loop().execute(() -> callback.accept(null));
+            return;
+        }
+        journal.getExports().exportSnapshot(log, getLogStartOffset(), callback::accept, damage -> {
+            if (damage != null) {
+                journal.reportDamage(log, damage);
+            }
+            callback.accept(null);
+        });
+    }
+
+    @Override
+    public void downloadSnapshot(LogSnapshot snapshot, RepairSource source, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback) {
+        new SnapshotDownload(context, journal, log, source, canceled).downloadFile(snapshot, callback);
     }
 
     @Override
@@ -305,8 +319,11 @@ final class WalPartitionLog implements PartitionLog {
                 source.remaining());
         ByteBuffer content =
                 ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
-        LogSnapshot copy = new LogSnapshot(snapshot.offset(), List.copyOf(snapshot.history()), content);
-        removeSuffix(getLogStartOffset(), quarantine, () -> applySnapshot(copy), onApplied);
+        LogSnapshot copy = new LogSnapshot(snapshot.offset(), List.copyOf(snapshot.history()), content, snapshot.producerFile());
+        removeSuffix(getLogStartOffset(), quarantine, () -> applySnapshot(copy), () -> {
+journal.getProducerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
+onApplied.run();
+});
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.DiskReport;
@@ -209,7 +210,32 @@ final class ModelChecker {
                         .toList(),
                 offset);
         boolean quarantine = random.nextBoolean();
-        applyChange(index, model, done -> getLog(index).installSnapshot(snapshot, quarantine, done));
+        LogSnapshot local = snapshot.producerFile() == null
+                ? snapshot
+                : fixture.awaitResult(callback -> getLog(index)
+                        .downloadSnapshot(snapshot, createSource(StoreFixture.createPartitionId(sourceIndex)), () -> false, callback));
+        assertThat(local).isNotNull();
+        applyChange(index, model, done -> getLog(index).installSnapshot(local, quarantine, done));
+    }
+
+    /** Returns another log of the same store as a source of producer files. */
+    private RepairSource createSource(PartitionId sourceId) {
+        return new RepairSource() {
+            @Override
+            public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+                fixture.store.getRepairSource().readProducerBlocks(new ProducerBlocksRequest(sourceId, request.file(), request.firstIndex()), callback);
+            }
+        };
     }
 
     private void applyChange(int index, ModelLog model, Consumer<Runnable> change) {

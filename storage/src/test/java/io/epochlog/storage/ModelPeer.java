@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.nio.ByteBuffer;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
 import java.util.List;
@@ -45,4 +46,9 @@ record ModelPeer(EventLoop loop, IntFunction<ModelLog> models) implements Repair
     public void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
         loop.execute(() -> callback.accept(SnapshotCopy.LOST));
     }
+
+@Override
+public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+loop.execute(() -> callback.accept(null));
+}
 }

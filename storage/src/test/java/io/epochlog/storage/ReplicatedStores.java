@@ -117,7 +117,11 @@ final class ReplicatedStores {
         getStore(index).disk.flipBit(location.path(), location.position() * 8L + (bitIndex ^ 1));
     }
 
-    long countDamagedRanges(int index) {
+    RepairSource connectToStore(int ownIndex, int sourceIndex) {
+return new Peers(ownIndex).findSource(sourceIndex);
+}
+
+long countDamagedRanges(int index) {
         return getStore(index).node.getMetrics().readGauge("storage_damaged_ranges");
     }
 
@@ -180,6 +184,11 @@ final class ReplicatedStores {
                             .getRepairSource()
                             .readSnapshot(partitionId, logStartOffset, addTimeout(callback));
                 }
+
+@Override
+public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+getStore(brokerId).store.getRepairSource().readProducerBlocks(request, addTimeout(callback));
+}
             };
         }
 

@@ -4,6 +4,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.storage.RangeRequest;
+import io.epochlog.storage.ProducerBlocksRequest;
 
 /** R14: the only message that a damaged replica sends on a repair connection. One {@link RepairResponse} answers it. */
 public sealed interface RepairRequest {
@@ -14,4 +15,7 @@ public sealed interface RepairRequest {
 
     @WireTag(71)
     record ReadSnapshot(PartitionId partitionId, long logStartOffset) implements RepairRequest {}
+
+@WireTag(200)
+record ReadProducerBlocks(ProducerBlocksRequest request) implements RepairRequest {}
 }

@@ -6,13 +6,13 @@ import io.epochlog.storage.SnapshotCopy;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to a {@link RepairRequest}. Both components are null if the replica cannot answer now. */
+/** The answer to a {@link RepairRequest}. All components are null if the replica cannot answer now. */
 public record RepairResponse(
-        @Nullable RangeCopy range, @Nullable SnapshotCopy snapshot) {
+        @Nullable RangeCopy range, @Nullable SnapshotCopy snapshot, @Nullable ByteBuffer producerBlocks) {
     public static final Codec<RepairResponse> CODEC = Codec.deriveFrom(RepairResponse.class);
-    public static final RepairResponse EMPTY = new RepairResponse(null, null);
+    public static final RepairResponse EMPTY = new RepairResponse(null, null, null);
 
-    /** A response is sent in parts, because a snapshot can exceed the size limit of a message. */
+    /** A response is sent in parts, because it can exceed the size limit of a message. An empty part is a heartbeat. */
     public record Part(ByteBuffer bytes, boolean last) {
         public static final Codec<Part> CODEC = Codec.deriveFrom(Part.class);
     }
