@@ -1,10 +1,14 @@
 package io.epochlog.replication;
 
+import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.Collections;
 import io.epochlog.replication.protocol.ReusableResponse;
 import io.epochlog.storage.CachedRun;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.Queue;
 
 /**
  * Chooses what one session sends next. Caught-up replicas and those that catch up have separate queues and separate
@@ -21,9 +25,17 @@ final class SendScheduler {
     private final ReassignmentThrottle throttle;
     private final Credit liveCredit = new Credit();
     private final Credit catchUpCredit = new Credit();
-    private final SendQueue liveQueue = new SendQueue(liveCredit);
-    private final SendQueue catchUpQueue = new SendQueue(catchUpCredit);
-    private final SendQueue throttledQueue = new SendQueue(catchUpCredit);
+    private final SendQueue liveQueue = new SendQueue(liveCredit, new ArrayDeque<>());
+    
+
+    /**
+     * The replica with the least lag goes first. A rebuild therefore completes a few partitions at a time, and each rejoins
+     * its ISR early. After a restart it continues with the same ones, and a replica that is slightly behind never waits for it.
+     */
+    private final SendQueue catchUpQueue = new SendQueue(catchUpCredit, new PriorityQueue<>(Comparator.comparingLong(Subscription::getQueuedLag)));
+
+    /** Partitions move one after another, so that a cancellation or a failure discards little. */
+    private final SendQueue throttledQueue = new SendQueue(catchUpCredit, Collections.asLifoQueue(new ArrayDeque<>()));
     private final Deque<Subscription> boundsQueue = new ArrayDeque<>();
     private final Deque<Subscription> retryQueue = new ArrayDeque<>();
     private final ReusableResponse response;
@@ -89,8 +101,7 @@ final class SendScheduler {
         if (subscription.isLive()) {
             liveQueue.subscriptions.add(subscription);
         } else if (subscription.isThrottled()) {
-            // Partitions move one after another, so that a cancellation or a failure discards little.
-            throttledQueue.subscriptions.addFirst(subscription);
+            throttledQueue.subscriptions.add(subscription);
         } else {
             catchUpQueue.subscriptions.add(subscription);
         }
@@ -136,14 +147,14 @@ final class SendScheduler {
         }
         serveQueue(catchUpQueue);
         while (throttledQueue.isReady() && throttle.requestRead()) {
-            throttledQueue.subscriptions.removeFirst().sendNext(throttledQueue, throttle.limitReadBytes(maxReadBytes));
+            throttledQueue.subscriptions.remove().sendNext(throttledQueue, throttle.limitReadBytes(maxReadBytes));
         }
         unsentDataBytes = 0;
     }
 
     private void serveQueue(SendQueue queue) {
         while (queue.isReady() && unsentDataBytes < MAX_RESPONSE_BYTES) {
-            queue.subscriptions.removeFirst().sendNext(queue, maxReadBytes);
+            queue.subscriptions.remove().sendNext(queue, maxReadBytes);
         }
     }
 
@@ -156,10 +167,11 @@ final class SendScheduler {
 
     /** A queue of subscriptions, and the credit that they use. */
     final class SendQueue {
-        private final Deque<Subscription> subscriptions = new ArrayDeque<>();
+        private final Queue<Subscription> subscriptions;
         private final Credit credit;
 
-        private SendQueue(Credit credit) {
+        private SendQueue(Credit credit, Queue<Subscription> subscriptions) {
+this.subscriptions = subscriptions;
             this.credit = credit;
         }
 

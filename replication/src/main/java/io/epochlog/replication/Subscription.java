@@ -28,6 +28,7 @@ final class Subscription {
 
     private int cursorEpoch;
     private long cursorOffset;
+private long queuedLag;
     private long sentHighWatermark;
     private long sentLogStartOffset;
 
@@ -77,7 +78,12 @@ final class Subscription {
         return session.isFollowerDiskFull() && !leader.mayUseDiskReserve();
     }
 
-    boolean isClosed() {
+    /** Returns the offsets that were unsent when it entered its send queue. */
+long getQueuedLag() {
+return queuedLag;
+}
+
+boolean isClosed() {
         return closed;
     }
 
@@ -98,6 +104,7 @@ final class Subscription {
     void requestRecords() {
         if (!sendPending) {
             sendPending = true;
+queuedLag = log.getLogEndOffset() - cursorOffset;
             session.getScheduler().enqueueRecords(this);
         }
     }
