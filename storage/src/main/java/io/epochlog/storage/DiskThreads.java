@@ -28,7 +28,7 @@ private final Worker producerWorker;
                 new FlushBuffers(runtime.disk()));
         walThread = runtime.threads().startLoop("wal");
         maintenanceWorker = startWorker.apply("storage-maintenance");
-producerWorker = startWorker.apply("producer-snapshots");
+producerWorker = startWorker.apply("storage-producers");
         for (int index = 0; index < settings.writerThreadCount(); index++) {
             writers.add(startWorker.apply("segment-writer-" + index));
         }

@@ -1,0 +1,119 @@
+package io.epochlog.simulator.scenario;
+
+import io.epochlog.metadata.PartitionId;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.Map;
+import java.util.List;
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.storage.PartitionLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An empty broker copies its replicas. */
+final class RebuildScenarioTest {
+    private static final int PARTITION_COUNT = 12;
+    private static final int BATCH_COUNT = 30;
+    private static final int RECORDS_PER_BATCH = 100;
+    private static final int PRODUCER_COUNT = 40;
+
+    @Test
+    void copiesFewPartitionsAtATimeAndContinuesAfterPowerLoss() {
+        ClusterScenario scenario = new ClusterScenario(
+                3, Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)), createSettings(), Map.of());
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.runForMs(5_000);
+        KafkaTestClient client = scenario.connectClient(A);
+        for (int index = 0; index < PARTITION_COUNT * BATCH_COUNT; index++) {
+            assertThat(client.produceBatch(index % PARTITION_COUNT, KafkaTestClient.createBatch(index, 0, RECORDS_PER_BATCH)))
+                    .startsWith("offset=");
+        }
+        scenario.cluster.startNode(C);
+        awaitCompleteLogs(scenario, PARTITION_COUNT / 2);
+        long completeCount = countCompleteLogs(scenario);
+        scenario.getNode(C).losePower();
+        scenario.cluster.startNode(C);
+        scenario.waitUntil(() -> scenario.findLog(C, Scenario.PARTITION_ID) != null);
+        assertThat(countCompleteLogs(scenario)).isBetween(completeCount, PARTITION_COUNT - 1L);
+        awaitCompleteLogs(scenario, PARTITION_COUNT);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    @ParameterizedTest(name = "interruptedBrokerId={0}")
+    @ValueSource(ints = {-1, A, C})
+    void rebuiltLeaderRecognizesProducersOfDeletedRecords(int interruptedBrokerId) {
+        ClusterScenario scenario = new ClusterScenario();
+        assertOriginalOffsets(scenario.connectClient(A));
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, PRODUCER_COUNT);
+scenario.callController(
+                A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, scenario.getState().epoch(), PRODUCER_COUNT));
+        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == PRODUCER_COUNT);
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.runForMs(5_000);
+        String metric = "storage_written_producer_entries_total";
+        long writtenCount = scenario.getNode(A).getMetrics().getCount(metric);
+        scenario.cluster.startNode(C);
+        scenario.waitUntil(() -> scenario.getNode(A).getMetrics().getCount(metric) > writtenCount);
+        if (interruptedBrokerId >= 0) {
+            scenario.getNode(interruptedBrokerId).losePower();
+            scenario.startBrokers(interruptedBrokerId);
+        }
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getNode(C).getMetrics().getCount("storage_downloaded_producer_bytes_total")).isPositive();
+        for (int brokerId : List.of(A, B)) {
+            scenario.callController(C, new ControllerRequest.SetDraining(brokerId, true));
+        }
+        scenario.awaitLeader(2, C);
+        scenario.runForMs(1_000);
+        assertOriginalOffsets(scenario.connectClient(C));
+        assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(PRODUCER_COUNT);
+    }
+
+    private static void assertOriginalOffsets(KafkaTestClient client) {
+        for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
+            assertThat(client.produceBatch(0, KafkaTestClient.createBatch(producerId, 0, 1))).isEqualTo("offset=" + producerId);
+        }
+    }
+
+    private static void awaitCompleteLogs(ClusterScenario scenario, int logCount) {
+        scenario.waitUntil(() -> {
+            assertThat(streamDurableOffsets(scenario).filter(offset -> offset > 0).count() - countCompleteLogs(scenario))
+                    .as("partly copied logs")
+                    .isLessThan(PARTITION_COUNT / 2);
+            return countCompleteLogs(scenario) >= logCount;
+        });
+    }
+
+    private static long countCompleteLogs(ClusterScenario scenario) {
+        return streamDurableOffsets(scenario).filter(offset -> offset == BATCH_COUNT * RECORDS_PER_BATCH).count();
+    }
+
+    private static LongStream streamDurableOffsets(ClusterScenario scenario) {
+        return IntStream.range(0, PARTITION_COUNT).mapToLong(index -> {
+            PartitionLog log = scenario.findLog(C, new PartitionId(Scenario.TOPIC_ID, index));
+            return log == null ? 0 : log.getDurablePosition().offset();
+        });
+    }
+
+    /** A read returns one batch, and the catch-up window holds four reads, as it does by default. */
+    private static NodeSettings createSettings() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        ReplicationSettings defaults = base.replication();
+        return new NodeSettings(
+                base.storage(),
+                new ReplicationSettings(defaults.sendIntervalNanos(), defaults.stallTimeoutMs(), defaults.liveWindowBytes(),
+                        2_000, 500, defaults.lookupEpochCount(), defaults.retentionIntervalMs()),
+                base.kafkaApi(), base.controller(), base.raft());
+    }
+}
