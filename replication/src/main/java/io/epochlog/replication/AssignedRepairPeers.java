@@ -31,8 +31,8 @@ public final class AssignedRepairPeers implements RepairPeers {
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
             RepairResponder responder = new RepairResponder(connection, localSource, runtime.loop());
-runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
-return responder;
+            runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
+            return responder;
         });
     }
 

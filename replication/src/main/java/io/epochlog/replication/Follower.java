@@ -162,8 +162,12 @@ final class Follower implements Role {
             return;
         }
         phase = new Downloading();
-        log.downloadSnapshot(snapshot,
-                new RemoteRepairSource(context.runtime(), session.getLeaderId(), leader.profile().peerEndpoint()),
+        log.downloadSnapshot(
+                snapshot,
+                new RemoteRepairSource(
+                        context.runtime(),
+                        session.getLeaderId(),
+                        leader.profile().peerEndpoint()),
                 () -> !(phase instanceof Downloading),
                 downloaded -> {
                     if (downloaded != null) {
@@ -256,7 +260,7 @@ final class Follower implements Role {
 
     private record Downloading() implements Phase {}
 
-private record Rewriting() implements Phase {}
+    private record Rewriting() implements Phase {}
 
     private record Fetching() implements Phase {}
 

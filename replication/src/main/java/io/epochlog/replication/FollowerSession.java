@@ -60,10 +60,10 @@ final class FollowerSession {
     }
 
     int getLeaderId() {
-return leader.brokerId();
-}
+        return leader.brokerId();
+    }
 
-long getLastContactMs() {
+    long getLastContactMs() {
         return lastContactMs;
     }
 

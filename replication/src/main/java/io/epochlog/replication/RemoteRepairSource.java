@@ -10,9 +10,9 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.RangeCopy;
 import io.epochlog.storage.RangeRequest;
-import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.RepairSource;
 import io.epochlog.storage.SnapshotCopy;
 import java.io.ByteArrayOutputStream;
@@ -40,11 +40,12 @@ record RemoteRepairSource(NodeRuntime runtime, int brokerId, Endpoint endpoint) 
     }
 
     @Override
-public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
-new Call(response -> callback.accept(response.producerBlocks())).sendRequest(new RepairRequest.ReadProducerBlocks(request));
-}
+    public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+        new Call(response -> callback.accept(response.producerBlocks()))
+                .sendRequest(new RepairRequest.ReadProducerBlocks(request));
+    }
 
-private final class Call implements PeerListener {
+    private final class Call implements PeerListener {
         private final Consumer<RepairResponse> callback;
         private final ByteArrayOutputStream responseBytes = new ByteArrayOutputStream();
         private final PeerConnection connection;

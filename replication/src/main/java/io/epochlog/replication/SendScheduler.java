@@ -1,13 +1,13 @@
 package io.epochlog.replication;
 
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.Collections;
 import io.epochlog.replication.protocol.ReusableResponse;
 import io.epochlog.storage.CachedRun;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
@@ -26,16 +26,17 @@ final class SendScheduler {
     private final Credit liveCredit = new Credit();
     private final Credit catchUpCredit = new Credit();
     private final SendQueue liveQueue = new SendQueue(liveCredit, new ArrayDeque<>());
-    
 
     /**
      * The replica with the least lag goes first. A rebuild therefore completes a few partitions at a time, and each rejoins
      * its ISR early. After a restart it continues with the same ones, and a replica that is slightly behind never waits for it.
      */
-    private final SendQueue catchUpQueue = new SendQueue(catchUpCredit, new PriorityQueue<>(Comparator.comparingLong(Subscription::getQueuedLag)));
+    private final SendQueue catchUpQueue =
+            new SendQueue(catchUpCredit, new PriorityQueue<>(Comparator.comparingLong(Subscription::getQueuedLag)));
 
     /** Partitions move one after another, so that a cancellation or a failure discards little. */
     private final SendQueue throttledQueue = new SendQueue(catchUpCredit, Collections.asLifoQueue(new ArrayDeque<>()));
+
     private final Deque<Subscription> boundsQueue = new ArrayDeque<>();
     private final Deque<Subscription> retryQueue = new ArrayDeque<>();
     private final ReusableResponse response;
@@ -171,7 +172,7 @@ final class SendScheduler {
         private final Credit credit;
 
         private SendQueue(Credit credit, Queue<Subscription> subscriptions) {
-this.subscriptions = subscriptions;
+            this.subscriptions = subscriptions;
             this.credit = credit;
         }
 

@@ -28,7 +28,7 @@ final class Subscription {
 
     private int cursorEpoch;
     private long cursorOffset;
-private long queuedLag;
+    private long queuedLag;
     private long sentHighWatermark;
     private long sentLogStartOffset;
 
@@ -79,11 +79,11 @@ private long queuedLag;
     }
 
     /** Returns the offsets that were unsent when it entered its send queue. */
-long getQueuedLag() {
-return queuedLag;
-}
+    long getQueuedLag() {
+        return queuedLag;
+    }
 
-boolean isClosed() {
+    boolean isClosed() {
         return closed;
     }
 
@@ -104,7 +104,7 @@ boolean isClosed() {
     void requestRecords() {
         if (!sendPending) {
             sendPending = true;
-queuedLag = log.getLogEndOffset() - cursorOffset;
+            queuedLag = log.getLogEndOffset() - cursorOffset;
             session.getScheduler().enqueueRecords(this);
         }
     }

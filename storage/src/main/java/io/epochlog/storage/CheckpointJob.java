@@ -23,7 +23,7 @@ final class CheckpointJob {
     private final long metadataIndex;
     private final boolean allPartitionsDamaged;
     private final List<PartitionId> damagedPartitions;
-private final Map<String, PartitionId> offeredFiles;
+    private final Map<String, PartitionId> offeredFiles;
     private final List<PartitionId> deletedPartitions = new ArrayList<>();
     private final List<CapturedLog> capturedLogs = new ArrayList<>();
 
@@ -40,14 +40,14 @@ private final Map<String, PartitionId> offeredFiles;
         private final LogImage image;
         private final CachedBatches batches;
         private final @Nullable LogReplacement replacement;
-private final boolean keepsExpiredSegments;
+        private final boolean keepsExpiredSegments;
         private LogFlush.@Nullable Result result;
 
         CapturedLog(LogState log) {
             this.log = log;
             image = log.beginCheckpoint();
             replacement = log.takeReplacement();
-keepsExpiredSegments = log.isRepairingProducers() && replacement == null;
+            keepsExpiredSegments = log.isRepairingProducers() && replacement == null;
             batches = log.getCachedBatches().shareFrom(image.storedLog().getEndOffset());
         }
 
@@ -68,7 +68,7 @@ keepsExpiredSegments = log.isRepairingProducers() && replacement == null;
         metadataIndex = state.getMetadataIndex();
         allPartitionsDamaged = state.areAllPartitionsDamaged();
         damagedPartitions = state.listDamagedPartitions();
-offeredFiles = state.takeOfferedFiles();
+        offeredFiles = state.takeOfferedFiles();
         for (LogState log : state.takeDirtyLogs()) {
             if (log.isDeleted()) {
                 deletedPartitions.add(log.getPartitionId());
@@ -122,7 +122,10 @@ offeredFiles = state.takeOfferedFiles();
                                 new SegmentPolicy(context.settings(), featureVersion),
                                 captured.image,
                                 previous.number() + 1)
-                        .writeFiles(new SegmentAppender.Source(captured.batches, view, logPlan), captured.replacement, captured.keepsExpiredSegments);
+                        .writeFiles(
+                                new SegmentAppender.Source(captured.batches, view, logPlan),
+                                captured.replacement,
+                                captured.keepsExpiredSegments);
             }
         }
     }
@@ -165,7 +168,7 @@ offeredFiles = state.takeOfferedFiles();
                     image);
         }
         offeredFiles.forEach((path, partitionId) -> obsoleteFiles.addOfferedFile(path, images.get(partitionId)));
-List<ReleasedSegment> releasedSegments = new ArrayList<>(listUndeletedSegments());
+        List<ReleasedSegment> releasedSegments = new ArrayList<>(listUndeletedSegments());
         obsoleteFiles.getSegments().stream()
                 .filter(released -> released.segment().hasExtents())
                 .forEach(releasedSegments::add);

@@ -26,7 +26,7 @@ final class Checkpointer {
     private final CheckpointSchedule schedule;
     private final CheckpointWriter writer;
     private final FileCleanup cleanup;
-private final ProducerMerger producerMerger;
+    private final ProducerMerger producerMerger;
     private final BiConsumer<LogState, DamagedDataException> damageHandler;
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
     private Checkpoint checkpoint;
@@ -40,8 +40,11 @@ private final ProducerMerger producerMerger;
             StoreContext context,
             StoreLoader loader,
             WalWriter wal,
-            BiConsumer<LogState, DamagedDataException> damageHandler, ProducerFiles producerFiles, ProducerMerger producerMerger) throws IOException {
-this.producerMerger = producerMerger;
+            BiConsumer<LogState, DamagedDataException> damageHandler,
+            ProducerFiles producerFiles,
+            ProducerMerger producerMerger)
+            throws IOException {
+        this.producerMerger = producerMerger;
         this.context = context;
         this.wal = wal;
         this.damageHandler = damageHandler;
@@ -158,7 +161,7 @@ this.producerMerger = producerMerger;
                 requestCleanup();
             }
             logsInCache.add(log);
-producerMerger.reviewLog(log);
+            producerMerger.reviewLog(log);
         }
         cache.setCheckpointedAddress(checkpoint.walCursor().address());
         wal.releaseFiles(checkpoint);

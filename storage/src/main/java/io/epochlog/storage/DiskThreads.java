@@ -11,7 +11,7 @@ import java.util.function.Function;
 final class DiskThreads {
     private final EventLoop walThread;
     private final Worker maintenanceWorker;
-private final Worker producerWorker;
+    private final Worker producerWorker;
     private final List<Worker> writers = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
 
@@ -28,7 +28,7 @@ private final Worker producerWorker;
                 new FlushBuffers(runtime.disk()));
         walThread = runtime.threads().startLoop("wal");
         maintenanceWorker = startWorker.apply("storage-maintenance");
-producerWorker = startWorker.apply("storage-producers");
+        producerWorker = startWorker.apply("storage-producers");
         for (int index = 0; index < settings.writerThreadCount(); index++) {
             writers.add(startWorker.apply("segment-writer-" + index));
         }
@@ -67,7 +67,8 @@ producerWorker = startWorker.apply("storage-producers");
 
     /** Runs {@code task} on the maintenance thread after all reads submitted so far, so that it can delete their files. */
     void executeAfterReads(Runnable task) {
-        Runnable chain = () -> producerWorker.thread().execute(() -> getMaintenanceThread().execute(task));
+        Runnable chain = () ->
+                producerWorker.thread().execute(() -> getMaintenanceThread().execute(task));
         for (Reader reader : readers) {
             Runnable next = chain;
             chain = () -> reader.queue().executeAfterReads(next);

@@ -1,6 +1,5 @@
 package io.epochlog.storage;
 
-import java.util.function.LongPredicate;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.segment.ExtentSet;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +22,7 @@ final class FileCleanup {
     private static final long MAX_TASK_MS = 10;
 
     private final StoreContext context;
-private final LongPredicate ownProducerFileIds;
+    private final LongPredicate ownProducerFileIds;
     private final Deque<Step> steps = new ArrayDeque<>();
     private final List<Step> failedSteps = new ArrayList<>();
     private boolean running;
@@ -33,7 +33,7 @@ private final LongPredicate ownProducerFileIds;
     }
 
     FileCleanup(StoreContext context, LongPredicate ownProducerFileIds) {
-this.ownProducerFileIds = ownProducerFileIds;
+        this.ownProducerFileIds = ownProducerFileIds;
         this.context = context;
     }
 

@@ -56,11 +56,12 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
             deliverResult(SnapshotCopy.UNAVAILABLE, callback);
             return;
         }
-        journal.getExports().exportSnapshot(log, offset, snapshot -> callback.accept(new SnapshotCopy(snapshot, false)), damage -> {
-if (damage == null) {
-callback.accept(null);
-return;
-}
+        journal.getExports()
+                .exportSnapshot(log, offset, snapshot -> callback.accept(new SnapshotCopy(snapshot, false)), damage -> {
+                    if (damage == null) {
+                        callback.accept(null);
+                        return;
+                    }
                     journal.getRepairs().recordDamage(log, damage);
                     OffsetRange range = damage.getRange();
                     // Batches from the log start on can still be repaired.
@@ -68,13 +69,13 @@ return;
                             range == null || range.endOffset() <= offset
                                     ? SnapshotCopy.LOST
                                     : SnapshotCopy.UNAVAILABLE);
-});
-}
+                });
+    }
 
-@Override
-public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
-journal.getExports().readBlocks(request, callback);
-}
+    @Override
+    public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+        journal.getExports().readBlocks(request, callback);
+    }
 
     private static boolean holdsSameBatch(LogState log, RangeRequest request) {
         long offset = request.range().startOffset();

@@ -1,7 +1,6 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to one writer thread; blocks.
  */
 final class LogFlush {
-    
+
     private static final int MAX_SNAPSHOT_INTERVAL_FACTOR = 16;
 
     private final StoreContext context;
@@ -28,7 +27,7 @@ final class LogFlush {
     private final Set<String> unsyncedDirectories = new LinkedHashSet<>();
     private final List<Segment> droppedSegments = new ArrayList<>();
     private final ProducerRunWriter runWriter;
-private StoredLog log;
+    private StoredLog log;
     private long nextFileId;
     private @Nullable DamagedDataException damage;
 
@@ -59,10 +58,11 @@ private StoredLog log;
         partitionId = image.partitionId();
         log = image.storedLog();
         nextFileId = checkpointNumber << DataDirectory.FILE_COUNTER_BITS;
-runWriter = new ProducerRunWriter(context, partitionId, policy.featureVersion(), () -> nextFileId++);
+        runWriter = new ProducerRunWriter(context, partitionId, policy.featureVersion(), () -> nextFileId++);
     }
 
-    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement, boolean keepsExpiredSegments) throws IOException {
+    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement, boolean keepsExpiredSegments)
+            throws IOException {
         ByteBuffer installedState = log.startProducers().content();
         if (installedState != null) {
             ProducerSnapshot snapshot = writeSnapshot(log.start().offset(), installedState);
@@ -81,13 +81,13 @@ runWriter = new ProducerRunWriter(context, partitionId, policy.featureVersion(),
         }
         try {
             if (!keepsExpiredSegments) {
-dropExpiredSegments();
-}
+                dropExpiredSegments();
+            }
         } catch (DamagedDataException e) {
             damage = e;
         }
         unsyncedPaths.addAll(runWriter.getCreatedPaths());
-return new Result(
+        return new Result(
                 new LogImage(partitionId, image.logStartOffset(), image.highWatermark(), image.history(), log),
                 unsyncedPaths,
                 unsyncedDirectories,
@@ -99,9 +99,7 @@ return new Result(
     private void renewRecentSnapshot() throws IOException, DamagedDataException {
         long baseInterval = context.settings().producerSnapshotIntervalBatches();
         long interval = Math.clamp(
-                log.recentProducers().countEntries() / 2,
-                baseInterval,
-                baseInterval * MAX_SNAPSHOT_INTERVAL_FACTOR);
+                log.recentProducers().countEntries() / 2, baseInterval, baseInterval * MAX_SNAPSHOT_INTERVAL_FACTOR);
         // Logs with equal rates must not all write their snapshots in the same checkpoint.
         long jitter = Math.floorMod(partitionId.topicId().hashCode() + partitionId.index() * 7919L, interval);
         long offset = log.getEndOffset();
@@ -111,9 +109,11 @@ return new Result(
             return;
         }
         ProducerSnapshot snapshot = convertSnapshot(
-                openStoredProducers().advanceSnapshot(offset, runWriter), log.segments().getLast().indexEnd());
+                openStoredProducers().advanceSnapshot(offset, runWriter),
+                log.segments().getLast().indexEnd());
         long remainingBatchCount = snapshot.offset() == offset ? 0 : log.recentBatchCount();
-        log = new StoredLog(log.start(), log.segments(), log.batchEpochs(), log.startProducers(), snapshot, remainingBatchCount);
+        log = new StoredLog(
+                log.start(), log.segments(), log.batchEpochs(), log.startProducers(), snapshot, remainingBatchCount);
     }
 
     private void applyReplacement(LogReplacement replacement) throws IOException {
@@ -124,9 +124,10 @@ return new Result(
         LogSnapshot prefix = replacement.prefix();
         if (prefix != null && prefix.offset() >= log.start().offset()) {
             log = replacer.splitAt(log, prefix.offset());
-            dropSegments(prefix.producerFile() != null
-                    ? prefix.toProducerSnapshot()
-                    : writeSnapshot(prefix.offset(), prefix.producerState()));
+            dropSegments(
+                    prefix.producerFile() != null
+                            ? prefix.toProducerSnapshot()
+                            : writeSnapshot(prefix.offset(), prefix.producerState()));
             dropRecentSnapshotIfDamaged();
         }
     }
@@ -181,12 +182,13 @@ return new Result(
 
     /** Drops the segments below the offset of {@code snapshot}, a segment boundary. */
     private void dropSegments(ProducerSnapshot snapshot) {
-        int droppedCount = log.segments().size() - log.listSegmentsFrom(snapshot.offset()).size();
+        int droppedCount =
+                log.segments().size() - log.listSegmentsFrom(snapshot.offset()).size();
         List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);
         RetentionMark start = droppedCount == 0
                 ? log.start()
                 : log.segments().get(droppedCount - 1).marks().getLast();
-        
+
         List<EpochEntry> epochs = log.batchEpochs();
         int firstEpochIndex =
                 Search.countPrefix(epochs.size(), index -> epochs.get(index).startOffset() <= start.offset()) - 1;
@@ -265,8 +267,13 @@ return new Result(
             return snapshot;
         }
         List<ProducerRun> runs = snapshot.runs();
-        return new ProducerSnapshot(snapshot.offset(), runs.isEmpty() ? 0 : runs.getFirst().fileId(),
-                runs.isEmpty() ? 0 : runs.getFirst().blockCount(), indexCursor, null, List.of());
+        return new ProducerSnapshot(
+                snapshot.offset(),
+                runs.isEmpty() ? 0 : runs.getFirst().fileId(),
+                runs.isEmpty() ? 0 : runs.getFirst().blockCount(),
+                indexCursor,
+                null,
+                List.of());
     }
 
     private ProducerSnapshot writeSnapshot(long offset, ByteBuffer content) throws IOException {

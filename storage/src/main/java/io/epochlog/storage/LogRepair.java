@@ -55,7 +55,7 @@ final class LogRepair {
             completeRepair(null);
         } else if (damage.prefixDamaged) {
             log.setRepairingProducers(true);
-new PrefixFetch(context, log, damage, brokerIds, this::completeRepair).start();
+            new PrefixFetch(context, log, damage, brokerIds, this::completeRepair).start();
         } else {
             completeRepair(null);
         }

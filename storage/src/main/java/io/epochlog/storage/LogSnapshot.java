@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.codec.Since;
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log's state as of its log start (R11).
@@ -13,7 +13,11 @@ import java.util.List;
  * @param producerState the effect of all batches below {@code offset}, in an encoding that is private to storage
  * @param producerFile if not null, holds that effect instead; see {@link PartitionLog#downloadSnapshot}
  */
-public record LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState, @Since(2) @Nullable ProducerRun producerFile) {
+public record LogSnapshot(
+        long offset,
+        List<EpochEntry> history,
+        ByteBuffer producerState,
+        @Since(2) @Nullable ProducerRun producerFile) {
     public static final LogSnapshot EMPTY = new LogSnapshot(0, List.of(), ByteBuffer.allocate(0));
 
     public LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState) {
@@ -43,8 +47,12 @@ public record LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer prod
             previous = entry;
         }
         boolean validFile = producerFile == null
-                || (producerFile.offset() == offset && producerFile.blockCount() > 0
-                        && producerFile.entryCount() > 0 && producerFile.content() == null);
-        return validFile && previous.startOffset() <= offset && producerState.remaining() % ProducerBlocks.BLOCK_BYTES == 0;
+                || (producerFile.offset() == offset
+                        && producerFile.blockCount() > 0
+                        && producerFile.entryCount() > 0
+                        && producerFile.content() == null);
+        return validFile
+                && previous.startOffset() <= offset
+                && producerState.remaining() % ProducerBlocks.BLOCK_BYTES == 0;
     }
 }

@@ -1,12 +1,12 @@
 package io.epochlog.storage;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -177,8 +177,8 @@ final class LogState {
 
     /** Captures the log for a checkpoint. The image does not include the batches that are only cached. */
     LogImage beginCheckpoint() {
-storedLog = applyProducerMerges();
-producerMerges.clear();
+        storedLog = applyProducerMerges();
+        producerMerges.clear();
         dirty = false;
         lowestTruncation = null;
         replacedSinceCheckpoint = false;

@@ -34,7 +34,8 @@ final class ObsoleteFiles {
 
     /** Adds a file from {@link ProducerFiles} unless its log, which is null if it was deleted, names it. */
     void addOfferedFile(String path, @Nullable LogImage image) {
-        if (image == null || !image.storedLog().listSnapshotPaths(image.partitionId()).contains(path)) {
+        if (image == null
+                || !image.storedLog().listSnapshotPaths(image.partitionId()).contains(path)) {
             snapshotPaths.add(path);
         }
     }

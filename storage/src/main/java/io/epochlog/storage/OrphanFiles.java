@@ -1,6 +1,5 @@
 package io.epochlog.storage;
 
-import java.util.function.LongPredicate;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.segment.ExtentSet;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,7 +27,7 @@ final class OrphanFiles {
     private final Disk disk;
     private final Checkpoint checkpoint;
     private final boolean includesLaterFiles;
-private final LongPredicate ownProducerFileIds;
+    private final LongPredicate ownProducerFileIds;
     private final ExtentSet usedExtents;
     private final Map<String, LogImage> logsByDirectory = new HashMap<>();
     private final Set<String> releasedPaths = new HashSet<>();
@@ -37,7 +37,7 @@ private final LongPredicate ownProducerFileIds;
      * this process's {@link ProducerFiles}, whose IDs satisfy {@code ownProducerFileIds}.
      */
     OrphanFiles(Disk disk, Checkpoint checkpoint, boolean includesLaterFiles, LongPredicate ownProducerFileIds) {
-this.ownProducerFileIds = ownProducerFileIds;
+        this.ownProducerFileIds = ownProducerFileIds;
         this.disk = disk;
         this.checkpoint = checkpoint;
         this.includesLaterFiles = includesLaterFiles;
@@ -76,9 +76,9 @@ this.ownProducerFileIds = ownProducerFileIds;
     }
 
     private boolean isCreatedLater(long fileId) {
-if (fileId >= ProducerFiles.MIN_FILE_ID && fileId < Extent.FIRST_CONSECUTIVE_ID) {
-return ownProducerFileIds.test(fileId);
-}
+        if (fileId >= ProducerFiles.MIN_FILE_ID && fileId < Extent.FIRST_CONSECUTIVE_ID) {
+            return ownProducerFileIds.test(fileId);
+        }
         return fileId >= Extent.FIRST_CONSECUTIVE_ID
                 ? fileId - Extent.FIRST_CONSECUTIVE_ID >= checkpoint.extentCount()
                 : fileId >>> DataDirectory.FILE_COUNTER_BITS > checkpoint.number();

@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
-import java.util.function.BooleanSupplier;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +140,11 @@ public interface PartitionLog {
      * file can be installed only in the form that {@code callback} gets, and the callback must install it. The result is
      * null after a failure, or if {@code canceled} has become true.
      */
-    void downloadSnapshot(LogSnapshot snapshot, RepairSource source, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback);
+    void downloadSnapshot(
+            LogSnapshot snapshot,
+            RepairSource source,
+            BooleanSupplier canceled,
+            Consumer<@Nullable LogSnapshot> callback);
 
     /**
      * Atomically replaces the whole log by an empty one whose start, high watermark and end are the snapshot's offset.

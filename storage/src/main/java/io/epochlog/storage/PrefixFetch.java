@@ -24,14 +24,14 @@ final class PrefixFetch {
     private final Iterator<Integer> remainingBrokerIds;
     private final Consumer<@Nullable LogSnapshot> callback;
     private final long logStartOffset;
-private final long generation;
+    private final long generation;
     private final List<Integer> lostBrokerIds = new ArrayList<>();
     private boolean lostLocally;
 
     /** From a replica that has deleted more, as a former leader can have. */
     private @Nullable Offer laterOffer;
 
-private record Offer(LogSnapshot snapshot, RepairSource source) {}
+    private record Offer(LogSnapshot snapshot, RepairSource source) {}
 
     PrefixFetch(
             RepairContext context,
@@ -45,13 +45,13 @@ private record Offer(LogSnapshot snapshot, RepairSource source) {}
         this.callback = callback;
         remainingBrokerIds = brokerIds.iterator();
         logStartOffset = log.getLogStartOffset();
-generation = log.getGeneration();
+        generation = log.getGeneration();
     }
 
     void start() {
         context.localSource().readSnapshot(log.getPartitionId(), logStartOffset, copy -> {
             lostLocally = copy != null && copy.lost();
-handleCopy(copy, context.localSource());
+            handleCopy(copy, context.localSource());
         });
     }
 
@@ -59,7 +59,7 @@ handleCopy(copy, context.localSource());
         LogSnapshot snapshot = copy == null ? null : copy.snapshot();
         if (snapshot != null && matchesLog(snapshot)) {
             if (snapshot.offset() <= logStartOffset) {
-                downloadSnapshot(new Offer(snapshot, source), callback::accept, this::tryNextSource);
+                downloadSnapshot(new Offer(snapshot, source), copied -> callback.accept(copied), this::tryNextSource);
                 return;
             }
             laterOffer = new Offer(snapshot, source);
@@ -111,7 +111,7 @@ handleCopy(copy, context.localSource());
             if (copy != null && copy.lost()) {
                 lostBrokerIds.add(brokerId);
             }
-handleCopy(copy, source);
+            handleCopy(copy, source);
         });
     }
 
@@ -133,14 +133,23 @@ handleCopy(copy, source);
         }
         SnapshotCapture capture = new SnapshotCapture(log);
         ProducerFiles files = context.journal().getProducerFiles();
-        files.writeInBackground(log.getPartitionId(), (reader, writer) -> capture.rewindSnapshot(reader, writer, later),
-                LogSnapshot::producerFile, snapshot -> callback.accept(snapshot), _ -> callback.accept(null));
+        files.writeInBackground(
+                log.getPartitionId(),
+                (reader, writer) -> capture.rewindSnapshot(reader, writer, later),
+                LogSnapshot::producerFile,
+                snapshot -> callback.accept(snapshot),
+                _ -> callback.accept(null));
         files.deleteFile(log.getPartitionId(), later.producerFile());
     }
 
     private void salvageLocalState(boolean omitsLostEntries) {
         ProducerStateSalvage salvage = new ProducerStateSalvage(log, omitsLostEntries);
-        context.journal().getProducerFiles().writeInBackground(log.getPartitionId(), salvage::createSnapshot, LogSnapshot::producerFile,
+        context.journal()
+                .getProducerFiles()
+                .writeInBackground(
+                        log.getPartitionId(),
+                        salvage::createSnapshot,
+                        LogSnapshot::producerFile,
                         snapshot -> {
                             if (omitsLostEntries) {
                                 LOG.error(

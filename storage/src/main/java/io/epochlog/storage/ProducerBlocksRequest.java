@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+
 /** Asks for the blocks from {@code firstIndex} on of {@code file}, which the source has named in a {@link LogSnapshot}. */
 public record ProducerBlocksRequest(PartitionId partitionId, ProducerRun file, int firstIndex) {}

@@ -1,9 +1,10 @@
 package io.epochlog.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
-import java.util.Comparator;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
 /** A stream of producer entries in ascending order of their IDs. Confined to one thread; blocks. */
 interface ProducerCursor {
     /** Returns the next entry, which the caller may change, or null at the end. */

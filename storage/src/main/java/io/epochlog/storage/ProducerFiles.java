@@ -1,14 +1,15 @@
 package io.epochlog.storage;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.metadata.PartitionId;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
+import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Creates the producer files that are too large to write in a checkpoint. Such a file is durable before a WAL entry or a
  * checkpoint names it, and its creator ends with {@link #deleteFile} or {@link #deleteFileIfUnused}. State thread only.
@@ -23,12 +24,11 @@ final class ProducerFiles {
     private final StoreContext context;
     private final StoreJournal journal;
     private final long firstFileId;
-private final AtomicLong nextFileId;
+    private final AtomicLong nextFileId;
 
     /** Runs on the producer worker. The files that the log had at its submission exist until it ends. */
     interface Task<T> {
- T writeRuns(SegmentReader reader, ProducerRunWriter writer)
-                throws IOException, DamagedDataException;
+        T writeRuns(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException;
     }
 
     ProducerFiles(StoreContext context, StoreJournal journal, StoreLoader loader) {
@@ -36,7 +36,8 @@ private final AtomicLong nextFileId;
         this.journal = journal;
         // Each process takes a pseudorandom range of IDs, because a crash can leave a file and no record of its ID.
         long seed = ProducerTable.computeHash(context.loop().getWallClockMs())
-                + loader.getWalEnd().sequence() + loader.getCheckpoint().number();
+                + loader.getWalEnd().sequence()
+                + loader.getCheckpoint().number();
         firstFileId = MIN_FILE_ID + Math.floorMod(ProducerTable.computeHash(seed), MIN_FILE_ID - MAX_FILES_PER_PROCESS);
         nextFileId = new AtomicLong(firstFileId);
     }
@@ -51,7 +52,8 @@ private final AtomicLong nextFileId;
     }
 
     ProducerRunWriter createWriter(PartitionId partitionId) {
-        return new ProducerRunWriter(context, partitionId, journal.getState().getFeatureVersion(), this::allocateFileId);
+        return new ProducerRunWriter(
+                context, partitionId, journal.getState().getFeatureVersion(), this::allocateFileId);
     }
 
     /**
@@ -59,7 +61,11 @@ private final AtomicLong nextFileId;
      *
      * @param onFailure gets the damage, or null after another failure
      */
-    <T> void writeInBackground(PartitionId partitionId, Task<T> task, Function<T, @Nullable ProducerRun> fileOfResult, Consumer<T> onSuccess,
+    <T> void writeInBackground(
+            PartitionId partitionId,
+            Task<T> task,
+            Function<T, @Nullable ProducerRun> fileOfResult,
+            Consumer<T> onSuccess,
             Consumer<@Nullable DamagedDataException> onFailure) {
         DiskThreads.Worker worker = context.threads().getProducerWorker();
         ProducerRunWriter writer = createWriter(partitionId);

@@ -1,11 +1,11 @@
 package io.epochlog.storage;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A superset of some producer IDs, as a bounded number of ranges. Each broker allocates ascending IDs from a block of its
@@ -24,7 +24,8 @@ public record ProducerIdRanges(List<Range> ranges) {
     public record Range(long firstId, long lastId) {}
 
     boolean containsId(long producerId) {
-        int index = Search.countPrefix(ranges.size(), candidate -> ranges.get(candidate).lastId() < producerId);
+        int index = Search.countPrefix(
+                ranges.size(), candidate -> ranges.get(candidate).lastId() < producerId);
         return index < ranges.size() && ranges.get(index).firstId() <= producerId;
     }
 
@@ -92,14 +93,19 @@ public record ProducerIdRanges(List<Range> ranges) {
             List<Range> coalesced = new ArrayList<>();
             for (int index = 0; index < closedRanges.size(); ) {
                 int endIndex = closedGaps.nextClearBit(index + 1);
-                coalesced.add(new Range(closedRanges.get(index).firstId(), closedRanges.get(endIndex - 1).lastId()));
+                coalesced.add(new Range(
+                        closedRanges.get(index).firstId(),
+                        closedRanges.get(endIndex - 1).lastId()));
                 index = endIndex;
             }
             closedRanges = coalesced;
         }
 
         private long measureGapBefore(int index) {
-            return Math.min(WIDE_GAP, closedRanges.get(index).firstId() - closedRanges.get(index - 1).lastId());
+            return Math.min(
+                    WIDE_GAP,
+                    closedRanges.get(index).firstId()
+                            - closedRanges.get(index - 1).lastId());
         }
     }
 }

@@ -1,11 +1,12 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.disk.Disk;
 import io.epochlog.metadata.PartitionId;
-import org.jspecify.annotations.Nullable;
-import java.util.PriorityQueue;
+import io.epochlog.runtime.disk.Disk;
 import java.util.Collection;
 import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
 /** Merges consecutive runs, and the changes that follow them, into one entry per producer. */
 final class ProducerMergeCursor implements ProducerCursor {
     private final PriorityQueue<Head> heads = new PriorityQueue<>();
@@ -30,7 +31,8 @@ final class ProducerMergeCursor implements ProducerCursor {
     @Override
     public @Nullable ProducerEntry readEntry() throws DamagedDataException {
         ProducerEntry entry = null;
-        while (!heads.isEmpty() && (entry == null || heads.element().entry().getProducerId() == entry.getProducerId())) {
+        while (!heads.isEmpty()
+                && (entry == null || heads.element().entry().getProducerId() == entry.getProducerId())) {
             Head head = heads.remove();
             entry = entry == null ? head.entry() : entry.addEntry(head.entry());
             advanceInput(head.inputIndex(), head.input());

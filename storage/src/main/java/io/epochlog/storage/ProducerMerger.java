@@ -23,19 +23,23 @@ final class ProducerMerger {
     /** Call after a checkpoint of {@code log}. */
     void reviewLog(LogState log) {
         StoredLog storedLog = log.getStoredLog();
-        if (storedLog.startProducers().runs().size() > 1 || storedLog.recentProducers().runs().size() > 1) {
+        if (storedLog.startProducers().runs().size() > 1
+                || storedLog.recentProducers().runs().size() > 1) {
             candidates.add(log);
             startNextMerge();
         }
     }
 
     private void startNextMerge() {
-        ProducerRunPolicy policy = new ProducerRunPolicy(context.settings(), journal.getState().getFeatureVersion());
+        ProducerRunPolicy policy =
+                new ProducerRunPolicy(context.settings(), journal.getState().getFeatureVersion());
         while (!running && !candidates.isEmpty()) {
             LogState log = candidates.removeFirst();
             StoredLog storedLog = log.applyProducerMerges();
-            List<ProducerRun> startInputs = policy.selectMergeInputs(storedLog.startProducers().runs());
-            List<ProducerRun> recentInputs = policy.selectMergeInputs(storedLog.recentProducers().runs());
+            List<ProducerRun> startInputs =
+                    policy.selectMergeInputs(storedLog.startProducers().runs());
+            List<ProducerRun> recentInputs =
+                    policy.selectMergeInputs(storedLog.recentProducers().runs());
             List<ProducerRun> inputs = startInputs.size() > recentInputs.size() ? startInputs : recentInputs;
             if (!inputs.isEmpty() && !log.isDeleted() && !journal.getDiskSpace().isDiskFull()) {
                 mergeRuns(log, inputs);
@@ -47,27 +51,29 @@ final class ProducerMerger {
         running = true;
         PartitionId partitionId = log.getPartitionId();
         long generation = log.getGeneration();
-        journal.getProducerFiles().writeInBackground(
-                partitionId,
-                (reader, writer) -> writer.writeRun(
-                        new ProducerMergeCursor(reader.getDisk(), partitionId, inputs, List.of()),
-                        inputs.getLast().offset(), 0),
-                merged -> merged,
-                merged -> {
-                    if (!log.isDeleted()) {
-                        log.addProducerMerge(inputs, merged);
-                        journal.getState().markDirty(log);
-                        candidates.add(log);
-                    }
-                    journal.getProducerFiles().deleteFileIfUnused(partitionId, merged);
-                    endMerge();
-                },
-                damage -> {
-                    if (damage != null && generation == log.getGeneration()) {
-                        journal.reportDamage(log, damage);
-                    }
-                    endMerge();
-                });
+        journal.getProducerFiles()
+                .writeInBackground(
+                        partitionId,
+                        (reader, writer) -> writer.writeRun(
+                                new ProducerMergeCursor(reader.getDisk(), partitionId, inputs, List.of()),
+                                inputs.getLast().offset(),
+                                0),
+                        merged -> merged,
+                        merged -> {
+                            if (!log.isDeleted()) {
+                                log.addProducerMerge(inputs, merged);
+                                journal.getState().markDirty(log);
+                                candidates.add(log);
+                            }
+                            journal.getProducerFiles().deleteFileIfUnused(partitionId, merged);
+                            endMerge();
+                        },
+                        damage -> {
+                            if (damage != null && generation == log.getGeneration()) {
+                                journal.reportDamage(log, damage);
+                            }
+                            endMerge();
+                        });
     }
 
     private void endMerge() {

@@ -1,9 +1,10 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.disk.Disk;
 import io.epochlog.metadata.PartitionId;
-import org.jspecify.annotations.Nullable;
+import io.epochlog.runtime.disk.Disk;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One immutable, sorted part of a {@link ProducerSnapshot}, in the format of {@link ProducerBlocks}. It holds the effect of
  * the batches from the previous run's offset to {@code offset}.
@@ -35,7 +36,8 @@ public record ProducerRun(
     }
 
     /** Reads at most {@code maxCount} blocks, without verifying them. Blocks. */
-    ByteBuffer readBlocks(Disk disk, PartitionId partitionId, int firstIndex, int maxCount) throws DamagedDataException {
+    ByteBuffer readBlocks(Disk disk, PartitionId partitionId, int firstIndex, int maxCount)
+            throws DamagedDataException {
         long position = (long) firstIndex * ProducerBlocks.BLOCK_BYTES;
         int length = Math.min(maxCount, blockCount - firstIndex) * ProducerBlocks.BLOCK_BYTES;
         return content != null

@@ -1,11 +1,12 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.disk.Disk;
 import io.epochlog.metadata.PartitionId;
-import org.jspecify.annotations.Nullable;
+import io.epochlog.runtime.disk.Disk;
 import java.nio.ByteBuffer;
-import java.util.Iterator;
 import java.util.Collections;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one {@link ProducerRun} through a buffer of a fixed size. */
 final class ProducerRunCursor implements ProducerCursor {
     private static final int BLOCKS_PER_READ = 32;
@@ -29,7 +30,8 @@ final class ProducerRunCursor implements ProducerCursor {
             if (blockIndex % BLOCKS_PER_READ == 0) {
                 blocks = run.readBlocks(disk, partitionId, blockIndex, BLOCKS_PER_READ);
             }
-            entries = ProducerBlocks.parseBlock(blocks, run.offset(), blockIndex++).iterator();
+            entries = ProducerBlocks.parseBlock(blocks, run.offset(), blockIndex++)
+                    .iterator();
         }
         return entries.hasNext() ? entries.next() : null;
     }

@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
+
 /**
  * Which runs of a snapshot are merged. A flush merges only the small runs at the end, so its work is proportional to the
  * changes. {@link ProducerMerger} merges the large ones, which keeps their number logarithmic in that of the producers.
@@ -21,10 +22,10 @@ record ProducerRunPolicy(StorageSettings settings, int featureVersion) {
     }
 
     boolean isLarge(ProducerRun run) {
-return run.entryCount() >= getLargeEntryCount();
-}
+        return run.entryCount() >= getLargeEntryCount();
+    }
 
-/** Returns the entry count up to which a replica gets a snapshot in a message and not as a file. */
+    /** Returns the entry count up to which a replica gets a snapshot in a message and not as a file. */
     long getMaxInlineEntryCount() {
         return allowsSeveralRuns() ? settings.producerSnapshotIntervalBatches() : Long.MAX_VALUE;
     }

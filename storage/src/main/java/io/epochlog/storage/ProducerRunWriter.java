@@ -1,15 +1,15 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.runtime.disk.Disk;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.LongSupplier;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import io.epochlog.runtime.Metrics;
+import java.util.function.LongSupplier;
 
 /** Streams producer entries into new runs of one log. The caller makes them durable. Confined to one thread; blocks. */
 final class ProducerRunWriter {
@@ -78,7 +78,7 @@ final class ProducerRunWriter {
             }
         }
         blocks.completeBlock();
-writtenEntries.add(entryCount);
+        writtenEntries.add(entryCount);
         boolean inMemory = entryCount <= maxInMemoryCount;
         if (!inMemory) {
             writeBlocks(fileId, writtenBlockCount, blocks.takeBlocks());
@@ -86,7 +86,11 @@ writtenEntries.add(entryCount);
         // Each checkpoint repeats the ranges in the manifest, and a small run is cheap to read instead.
         int rangeCount = entryCount >= policy.getLargeEntryCount() ? ProducerIdRanges.MAX_RANGE_COUNT : 1;
         return new ProducerRun(
-                offset, fileId, blocks.getBlockCount(), entryCount, ids.buildRanges(rangeCount),
+                offset,
+                fileId,
+                blocks.getBlockCount(),
+                entryCount,
+                ids.buildRanges(rangeCount),
                 inMemory ? blocks.takeBlocks() : null);
     }
 

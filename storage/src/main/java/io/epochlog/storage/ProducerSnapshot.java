@@ -1,11 +1,12 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.codec.Since;
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A log's producer state as of {@code offset}. Feature version 1 and the WAL hold it as one run, which {@code fileId},
  * {@code blockCount} and {@code content} describe. Otherwise it consists of {@code runs}, oldest first.

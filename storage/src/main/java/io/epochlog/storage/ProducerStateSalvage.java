@@ -1,16 +1,16 @@
 package io.epochlog.storage;
 
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The last resort once every replica has lost the producer state below its log start, without which the partition could never
@@ -33,18 +33,21 @@ final class ProducerStateSalvage {
         capture = new SnapshotCapture(log);
     }
 
-    LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException {
+    LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer)
+            throws IOException, DamagedDataException {
         List<ProducerRun> runs = new ArrayList<>();
         for (ProducerRun run : storedLog.startProducers().listRuns()) {
             runs.add(writer.writeTransferableRun(salvageEntries(reader.getDisk(), run), run.offset()));
         }
-        ProducerSnapshot snapshot = ProducerSnapshot.createFrom(storedLog.startProducers().offset(), runs);
+        ProducerSnapshot snapshot =
+                ProducerSnapshot.createFrom(storedLog.startProducers().offset(), runs);
         List<Segment> segments = new ArrayList<>();
         for (Segment segment : storedLog.segments()) {
             addReadableParts(reader, segment, segments);
         }
         return capture.createSnapshotFrom(
-                reader, writer,
+                reader,
+                writer,
                 new StoredLog(
                         storedLog.start(),
                         segments,

@@ -1,7 +1,5 @@
 package io.epochlog.storage;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +12,6 @@ final class ProducerTable {
 
     /** The state must be computed from the log. */
     static final long NOT_RESIDENT = -2;
-
-    
 
     /** Pairs of the complemented producer ID, which is never 0, and the state. */
     private long[] slots = new long[4];

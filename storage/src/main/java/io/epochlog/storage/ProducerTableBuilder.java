@@ -1,12 +1,13 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.disk.Disk;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.disk.Disk;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+
 /** Builds a {@link ProducerTable} of the most recently active producers, in memory proportional to its size. */
 final class ProducerTableBuilder {
     private static final int FILTERED_IDS_PER_RESIDENT = 2;

@@ -182,7 +182,7 @@ final class ProducerTracker {
         long generation = log.getGeneration();
         int retainedSize = table.isLoaded() ? maxSize * 3 / 4 : maxSize;
         ProducerRunPolicy policy = new ProducerRunPolicy(context.settings(), store.getFeatureVersion());
-context.metrics().producerTableLoads.increment();
+        context.metrics().producerTableLoads.increment();
         context.readInBackground(
                 log.getPartitionId(),
                 reader -> openStoredProducers(reader, storedLog, generation).buildTable(retainedSize, policy),
@@ -202,7 +202,10 @@ context.metrics().producerTableLoads.increment();
 
     /** Runs on the thread of {@code reader}. */
     private StoredProducers openStoredProducers(SegmentReader reader, StoredLog storedLog, long generation) {
-        return new StoredProducers(reader, log.getPartitionId(), storedLog,
+        return new StoredProducers(
+                reader,
+                log.getPartitionId(),
+                storedLog,
                 damage -> context.loop().execute(() -> reportDamage(generation, damage)));
     }
 

@@ -166,7 +166,7 @@ final class RepairScheduler {
         damage.generation = log.getGeneration();
         new LogRepair(repairContext, log, damage, brokerIds, replacement -> {
                     fetchCount--;
-log.setRepairingProducers(false);
+                    log.setRepairingProducers(false);
                     if (replacement == null) {
                         if (!damage.isEmpty() && !damage.isStalled()) {
                             LOG.warn(
@@ -217,7 +217,9 @@ log.setRepairingProducers(false);
             endRepair(damage, true);
         });
         if (replacement.prefix() != null) {
-            journal.getProducerFiles().deleteFileIfUnused(log.getPartitionId(), replacement.prefix().producerFile());
+            journal.getProducerFiles()
+                    .deleteFileIfUnused(
+                            log.getPartitionId(), replacement.prefix().producerFile());
         }
     }
 

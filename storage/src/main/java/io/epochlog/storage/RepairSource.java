@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
-import java.nio.ByteBuffer;
 import io.epochlog.metadata.PartitionId;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

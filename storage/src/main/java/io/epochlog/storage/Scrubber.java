@@ -193,7 +193,8 @@ final class Scrubber {
             selectNextLog();
             return;
         }
-        if (firstIndex >= run.blockCount() || !log.getStoredLog().listProducerFiles().contains(run)) {
+        if (firstIndex >= run.blockCount()
+                || !log.getStoredLog().listProducerFiles().contains(run)) {
             runs.removeFirst();
             verifyProducerBlocks(log, runs, 0);
             return;

@@ -1,8 +1,7 @@
 package io.epochlog.storage;
 
-import java.io.IOException;
 import io.epochlog.metadata.PartitionId;
-import java.nio.ByteBuffer;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +30,14 @@ final class SnapshotCapture {
         cachedBatches = log.getCachedBatches().copyFrom(storedLog.getEndOffset());
     }
 
-    LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException {
+    LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer)
+            throws IOException, DamagedDataException {
         return createSnapshotFrom(reader, writer, storedLog);
     }
 
     /** Like {@link #createSnapshot}, with the stored producer state taken from {@code producerSource}. */
-    LogSnapshot createSnapshotFrom(SegmentReader reader, ProducerRunWriter writer, StoredLog producerSource) throws IOException, DamagedDataException {
+    LogSnapshot createSnapshotFrom(SegmentReader reader, ProducerRunWriter writer, StoredLog producerSource)
+            throws IOException, DamagedDataException {
         long offset = findBaseOffset(reader);
         Map<Long, ProducerEntry> overlay = new HashMap<>();
         int endIndex = cachedBatches.findIndex(offset);
@@ -47,14 +48,16 @@ final class SnapshotCapture {
             }
         }
         return buildSnapshot(
-                offset, new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));
+                offset,
+                new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));
     }
 
     /**
      * Derives the snapshot from one of a {@code later} offset of the same log. It lacks the producers' batches that those in
      * between have displaced, and which applying them displaces again.
      */
-    LogSnapshot rewindSnapshot(SegmentReader reader, ProducerRunWriter writer, LogSnapshot later) throws IOException, DamagedDataException {
+    LogSnapshot rewindSnapshot(SegmentReader reader, ProducerRunWriter writer, LogSnapshot later)
+            throws IOException, DamagedDataException {
         long offset = findBaseOffset(reader);
         ProducerCursor laterEntries = new ProducerMergeCursor(
                 reader.getDisk(), partitionId, later.toProducerSnapshot().listRuns(), List.of());
@@ -79,8 +82,11 @@ final class SnapshotCapture {
 
     private LogSnapshot buildSnapshot(long offset, ProducerRun producers) {
         return new LogSnapshot(
-                offset,
-                history.stream().filter(entry -> entry.startOffset() < offset).toList(),
-                LogSnapshot.EMPTY.producerState()).withProducers(producers);
+                        offset,
+                        history.stream()
+                                .filter(entry -> entry.startOffset() < offset)
+                                .toList(),
+                        LogSnapshot.EMPTY.producerState())
+                .withProducers(producers);
     }
 }

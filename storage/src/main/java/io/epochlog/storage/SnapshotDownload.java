@@ -1,14 +1,15 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Copies the producer file of a {@link LogSnapshot} from its source, one verified part at a time. State thread only. */
 final class SnapshotDownload {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
@@ -22,8 +23,8 @@ final class SnapshotDownload {
     private final RepairSource source;
     private final BooleanSupplier canceled;
 
-    SnapshotDownload(StoreContext context, StoreJournal journal, LogState log, RepairSource source,
-            BooleanSupplier canceled) {
+    SnapshotDownload(
+            StoreContext context, StoreJournal journal, LogState log, RepairSource source, BooleanSupplier canceled) {
         this.context = context;
         this.journal = journal;
         this.source = source;
@@ -64,8 +65,10 @@ final class SnapshotDownload {
             } else {
                 source.readProducerBlocks(new ProducerBlocksRequest(partitionId, remoteFile, firstIndex), blocks -> {
                     if (blocks == null) {
-                        context.loop().scheduleMs(
-                                context.settings().retryDelayMs(), () -> requestPart(firstIndex, attemptCount + 1));
+                        context.loop()
+                                .scheduleMs(
+                                        context.settings().retryDelayMs(),
+                                        () -> requestPart(firstIndex, attemptCount + 1));
                     } else {
                         context.threads().getMaintenanceThread().execute(() -> writePart(firstIndex, blocks));
                     }
@@ -75,8 +78,8 @@ final class SnapshotDownload {
 
         /** Runs on the maintenance thread. */
         private void writePart(int firstIndex, ByteBuffer blocks) {
-            int count = Math.clamp(
-                    blocks.remaining() / ProducerBlocks.BLOCK_BYTES, 1, localFile.blockCount() - firstIndex);
+            int count =
+                    Math.clamp(blocks.remaining() / ProducerBlocks.BLOCK_BYTES, 1, localFile.blockCount() - firstIndex);
             try {
                 ProducerBlocks.verifyBlocks(blocks, localFile.offset(), firstIndex, count);
                 int length = count * ProducerBlocks.BLOCK_BYTES;

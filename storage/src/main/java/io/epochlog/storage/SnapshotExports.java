@@ -1,12 +1,13 @@
 package io.epochlog.storage;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Creates the snapshots that other replicas copy. A large producer state is exported to a file, which they read in parts and
  * which is deleted once none does. Confined to the state thread.
@@ -32,7 +33,8 @@ final class SnapshotExports {
         final List<Requester> requesters = new ArrayList<>();
 
         /** Null while it is being written. */
-        @Nullable LogSnapshot snapshot;
+        @Nullable
+        LogSnapshot snapshot;
 
         long startMs;
         long lastUseMs;
@@ -48,7 +50,10 @@ final class SnapshotExports {
      *
      * @param onFailure gets the damage, or null after another failure or if the log was truncated or deleted meanwhile
      */
-    void exportSnapshot(LogState log, long offset, Consumer<LogSnapshot> onSuccess,
+    void exportSnapshot(
+            LogState log,
+            long offset,
+            Consumer<LogSnapshot> onSuccess,
             Consumer<@Nullable DamagedDataException> onFailure) {
         Key key = new Key(log, log.getGeneration(), offset);
         Export export = exports.computeIfAbsent(key, this::startExport);
@@ -107,12 +112,13 @@ final class SnapshotExports {
     private Export startExport(Key key) {
         Export export = new Export();
         export.startMs = context.loop().getMonotonicMs();
-        journal.getProducerFiles().writeInBackground(
-                key.log().getPartitionId(),
-                new SnapshotCapture(key.log(), key.offset())::createSnapshot,
-                LogSnapshot::producerFile,
-                snapshot -> completeExport(key, export, snapshot, null),
-                damage -> completeExport(key, export, null, damage));
+        journal.getProducerFiles()
+                .writeInBackground(
+                        key.log().getPartitionId(),
+                        new SnapshotCapture(key.log(), key.offset())::createSnapshot,
+                        LogSnapshot::producerFile,
+                        snapshot -> completeExport(key, export, snapshot, null),
+                        damage -> completeExport(key, export, null, damage));
         return export;
     }
 

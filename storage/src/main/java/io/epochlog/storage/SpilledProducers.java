@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import java.util.List;
+
 /**
  * A superset, of bounded size, of the producers that are only on disk, so that a new producer is recognized without a read.
  * A Bloom filter covers the most recent ones, among whose IDs a slow client's first batch can still arrive. ID ranges cover

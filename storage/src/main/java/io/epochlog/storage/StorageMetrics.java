@@ -19,8 +19,8 @@ final class StorageMetrics {
     final Metrics.Counter producerLoads;
     final Metrics.Counter producerTableLoads;
     final Metrics.Counter writtenProducerEntries;
-final Metrics.Counter downloadedProducerBytes;
-final Metrics.Counter deletedFiles;
+    final Metrics.Counter downloadedProducerBytes;
+    final Metrics.Counter deletedFiles;
     final Metrics.Counter quarantines;
     final Metrics.Counter damageDetections;
     final Metrics.Counter historyRepairs;
@@ -50,9 +50,11 @@ final Metrics.Counter deletedFiles;
         producerLoads = metrics.createCounter("storage_producer_loads_total", "Producer entries read from disk");
         producerTableLoads =
                 metrics.createCounter("storage_producer_table_loads_total", "Producer tables built from disk");
-        writtenProducerEntries = metrics.createCounter("storage_written_producer_entries_total", "Entries written to producer snapshots");
-downloadedProducerBytes = metrics.createCounter("storage_downloaded_producer_bytes_total", "Bytes of producer files copied for a rebuild or a repair");
-deletedFiles = metrics.createCounter("storage_deleted_files_total", "Files deleted after a checkpoint");
+        writtenProducerEntries = metrics.createCounter(
+                "storage_written_producer_entries_total", "Entries written to producer snapshots");
+        downloadedProducerBytes = metrics.createCounter(
+                "storage_downloaded_producer_bytes_total", "Bytes of producer files copied for a rebuild or a repair");
+        deletedFiles = metrics.createCounter("storage_deleted_files_total", "Files deleted after a checkpoint");
         quarantines = metrics.createCounter("storage_quarantines_total", "Log suffixes saved to quarantine");
         damageDetections = metrics.createCounter("storage_damage_detections_total", "Detections of lost synced data");
         historyRepairs = metrics.createCounter("storage_history_repairs_total", "Epoch histories repaired at start-up");

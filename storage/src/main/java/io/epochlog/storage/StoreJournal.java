@@ -21,8 +21,8 @@ final class StoreJournal {
     private final Checkpointer checkpointer;
     private final DiskSpaceMonitor diskSpace;
     private final RepairScheduler repairs;
-private final ProducerFiles producerFiles;
-private final SnapshotExports exports;
+    private final ProducerFiles producerFiles;
+    private final SnapshotExports exports;
     private @Nullable StorageListener listener;
     private long metadataIndex;
 
@@ -32,8 +32,8 @@ private final SnapshotExports exports;
         cache = loader.getCache();
         diskSpace = new DiskSpaceMonitor(context);
         repairs = new RepairScheduler(context, this);
-producerFiles = new ProducerFiles(context, this, loader);
-exports = new SnapshotExports(context, this);
+        producerFiles = new ProducerFiles(context, this, loader);
+        exports = new SnapshotExports(context, this);
         WalFileSet files = new WalFileSet(
                 context.disk(),
                 context.settings(),
@@ -46,7 +46,8 @@ exports = new SnapshotExports(context, this);
                 loader.getWalEnd().address());
         wal = new WalWriter(
                 context, cache, files, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
-        checkpointer = new Checkpointer(context, loader, wal, this::reportDamage, producerFiles, new ProducerMerger(context, this));
+        checkpointer = new Checkpointer(
+                context, loader, wal, this::reportDamage, producerFiles, new ProducerMerger(context, this));
     }
 
     StoreState getState() {
@@ -70,14 +71,14 @@ exports = new SnapshotExports(context, this);
     }
 
     ProducerFiles getProducerFiles() {
-return producerFiles;
-}
+        return producerFiles;
+    }
 
-SnapshotExports getExports() {
-return exports;
-}
+    SnapshotExports getExports() {
+        return exports;
+    }
 
-RepairScheduler getRepairs() {
+    RepairScheduler getRepairs() {
         return repairs;
     }
 

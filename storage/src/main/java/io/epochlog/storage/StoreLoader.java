@@ -193,11 +193,10 @@ final class StoreLoader implements WalFrames.EntryHandler {
             }
         }
         for (ProducerRun run : log.getStoredLog().startProducers().listRuns()) {
-if (run.content() == null) {
-            checkFileSize(
-                    partitionId,
-                    run.getPath(partitionId), (long) run.blockCount() * ProducerBlocks.BLOCK_BYTES);
-}
+            if (run.content() == null) {
+                checkFileSize(
+                        partitionId, run.getPath(partitionId), (long) run.blockCount() * ProducerBlocks.BLOCK_BYTES);
+            }
         }
     }
 

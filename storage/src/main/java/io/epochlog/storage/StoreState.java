@@ -20,7 +20,7 @@ final class StoreState {
     private final Set<PartitionId> damagedPartitions = new TreeSet<>();
     private List<LogState> dirtyLogs = new ArrayList<>();
     private Map<String, PartitionId> offeredFiles = new LinkedHashMap<>();
-private long metadataIndex;
+    private long metadataIndex;
     private int featureVersion;
     private long residentProducerCount;
     private boolean allPartitionsDamaged;

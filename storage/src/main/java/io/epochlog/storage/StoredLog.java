@@ -1,11 +1,11 @@
 package io.epochlog.storage;
 
-import java.util.stream.Stream;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.segment.SegmentList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The part of a log that is in files, committed or not. Immutable, so any thread can read through it while the log
@@ -106,8 +106,13 @@ public record StoredLog(
     }
 
     StoredLog replaceProducerRuns(List<ProducerRun> inputs, ProducerRun merged) {
-        return new StoredLog(start, segments, batchEpochs, startProducers.replaceRuns(inputs, merged),
-                recentProducers.replaceRuns(inputs, merged), recentBatchCount);
+        return new StoredLog(
+                start,
+                segments,
+                batchEpochs,
+                startProducers.replaceRuns(inputs, merged),
+                recentProducers.replaceRuns(inputs, merged),
+                recentBatchCount);
     }
 
     /** Returns the runs of both snapshots that are in files. */

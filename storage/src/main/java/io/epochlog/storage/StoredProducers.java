@@ -1,18 +1,13 @@
 package io.epochlog.storage;
 
-import java.io.IOException;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.segment.IndexPage;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.io.IOException;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +17,11 @@ import org.slf4j.LoggerFactory;
  *
  * @param recentDamageListener gets damage of the recent snapshot that its next renewal may not remove
  */
-record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog log, Consumer<DamagedDataException> recentDamageListener) {
+record StoredProducers(
+        SegmentReader reader,
+        PartitionId partitionId,
+        StoredLog log,
+        Consumer<DamagedDataException> recentDamageListener) {
     private static final Logger LOG = LoggerFactory.getLogger(StoredProducers.class);
     private static final int BLOCKS_PER_READ = 256;
     private static final int INDEX_PAGES_PER_RANGE = 16;
@@ -80,7 +79,8 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
             int maxRunCount = writer.getPolicy().allowsSeveralRuns() ? MAX_LARGE_RUNS_PER_FLUSH : Integer.MAX_VALUE;
             PendingState state = collectChanges(snapshot, offset, writer, maxRunCount);
             return ProducerSnapshot.createFrom(
-                    state.offset(), writer.addChanges(state.runs(), state.changes().values(), state.offset()));
+                    state.offset(),
+                    writer.addChanges(state.runs(), state.changes().values(), state.offset()));
         });
     }
 
@@ -93,7 +93,11 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
                     .computeIfAbsent(entry.getProducerId(), ProducerEntry::new)
                     .addEntry(entry));
             return writer.writeTransferableRun(
-                    new ProducerMergeCursor(reader.getDisk(), partitionId, state.runs(), state.changes().values()),
+                    new ProducerMergeCursor(
+                            reader.getDisk(),
+                            partitionId,
+                            state.runs(),
+                            state.changes().values()),
                     offset);
         });
     }
@@ -144,7 +148,8 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
     private void visitBatchesAfter(ProducerSnapshot snapshot, SegmentIndex.ProducerBatchVisitor visitor)
             throws DamagedDataException {
         for (Segment segment : log.listSegmentsFrom(snapshot.offset())) {
-            reader.getIndexReader().visitProducerBatches(partitionId, segment, snapshot.offset(), Long.MAX_VALUE, visitor);
+            reader.getIndexReader()
+                    .visitProducerBatches(partitionId, segment, snapshot.offset(), Long.MAX_VALUE, visitor);
         }
     }
 
@@ -196,8 +201,8 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
         int high = run.blockCount();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            List<ProducerEntry> entries =
-                    ProducerBlocks.parseBlock(run.readBlocks(reader.getDisk(), partitionId, middle, 1), run.offset(), middle);
+            List<ProducerEntry> entries = ProducerBlocks.parseBlock(
+                    run.readBlocks(reader.getDisk(), partitionId, middle, 1), run.offset(), middle);
             if (producerId < entries.getFirst().getProducerId()) {
                 high = middle;
             } else if (producerId > entries.getLast().getProducerId()) {
@@ -211,6 +216,4 @@ record StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog 
         }
         return new ProducerEntry(producerId);
     }
-
-    
 }

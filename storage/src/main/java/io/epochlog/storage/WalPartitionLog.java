@@ -1,11 +1,11 @@
 package io.epochlog.storage;
 
-import java.util.function.BooleanSupplier;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -180,7 +180,9 @@ final class WalPartitionLog implements PartitionLog {
 
     @Override
     public long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
-        return journal.getExports().isLogStartInUse(log) ? getLogStartOffset() : log.findRetentionOffset(nowMs, retentionMs, retentionBytes);
+        return journal.getExports().isLogStartInUse(log)
+                ? getLogStartOffset()
+                : log.findRetentionOffset(nowMs, retentionMs, retentionBytes);
     }
 
     @Override
@@ -295,7 +297,7 @@ final class WalPartitionLog implements PartitionLog {
             context.loop().execute(() -> callback.accept(null));
             return;
         }
-        journal.getExports().exportSnapshot(log, getLogStartOffset(), callback::accept, damage -> {
+        journal.getExports().exportSnapshot(log, getLogStartOffset(), snapshot -> callback.accept(snapshot), damage -> {
             if (damage != null) {
                 journal.reportDamage(log, damage);
             }
@@ -304,7 +306,11 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void downloadSnapshot(LogSnapshot snapshot, RepairSource source, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback) {
+    public void downloadSnapshot(
+            LogSnapshot snapshot,
+            RepairSource source,
+            BooleanSupplier canceled,
+            Consumer<@Nullable LogSnapshot> callback) {
         new SnapshotDownload(context, journal, log, source, canceled).downloadFile(snapshot, callback);
     }
 
@@ -319,11 +325,12 @@ final class WalPartitionLog implements PartitionLog {
                 source.remaining());
         ByteBuffer content =
                 ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
-        LogSnapshot copy = new LogSnapshot(snapshot.offset(), List.copyOf(snapshot.history()), content, snapshot.producerFile());
+        LogSnapshot copy =
+                new LogSnapshot(snapshot.offset(), List.copyOf(snapshot.history()), content, snapshot.producerFile());
         removeSuffix(getLogStartOffset(), quarantine, () -> applySnapshot(copy), () -> {
-journal.getProducerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
-onApplied.run();
-});
+            journal.getProducerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
+            onApplied.run();
+        });
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.epochlog.storage;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.DiskReport;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies random operations to a store and to {@link ModelLog}s, and compares the answers. After a crash the store must
@@ -213,7 +213,11 @@ final class ModelChecker {
         LogSnapshot local = snapshot.producerFile() == null
                 ? snapshot
                 : fixture.awaitResult(callback -> getLog(index)
-                        .downloadSnapshot(snapshot, createSource(StoreFixture.createPartitionId(sourceIndex)), () -> false, callback));
+                        .downloadSnapshot(
+                                snapshot,
+                                createSource(StoreFixture.createPartitionId(sourceIndex)),
+                                () -> false,
+                                callback));
         assertThat(local).isNotNull();
         applyChange(index, model, done -> getLog(index).installSnapshot(local, quarantine, done));
     }
@@ -227,13 +231,17 @@ final class ModelChecker {
             }
 
             @Override
-            public void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
+            public void readSnapshot(
+                    PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
                 throw new UnsupportedOperationException();
             }
 
             @Override
             public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
-                fixture.store.getRepairSource().readProducerBlocks(new ProducerBlocksRequest(sourceId, request.file(), request.firstIndex()), callback);
+                fixture.store
+                        .getRepairSource()
+                        .readProducerBlocks(
+                                new ProducerBlocksRequest(sourceId, request.file(), request.firstIndex()), callback);
             }
         };
     }

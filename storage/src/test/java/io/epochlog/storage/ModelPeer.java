@@ -1,8 +1,8 @@
 package io.epochlog.storage;
 
-import java.nio.ByteBuffer;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -47,8 +47,8 @@ record ModelPeer(EventLoop loop, IntFunction<ModelLog> models) implements Repair
         loop.execute(() -> callback.accept(SnapshotCopy.LOST));
     }
 
-@Override
-public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
-loop.execute(() -> callback.accept(null));
-}
+    @Override
+    public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+        loop.execute(() -> callback.accept(null));
+    }
 }

@@ -1,14 +1,14 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.FeatureVersion;
-import java.util.stream.LongStream;
-import java.util.Random;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,8 +55,8 @@ class ProducerSnapshotTest {
     @Test
     void transferCanBeInterruptedAtEveryFileOperation() {
         StoreFixture source = startStore(0);
-appendProducers(source, 4_000);
-deleteRecords(source);
+        appendProducers(source, 4_000);
+        deleteRecords(source);
         source.evictCache();
         SimulatedDisk.Snapshot sourceDisk = source.disk.captureSnapshot();
         for (int crashedIndex = 0; crashedIndex < 2; crashedIndex++) {
@@ -103,11 +103,15 @@ deleteRecords(source);
     @Test
     void repairCanBeInterruptedAtEveryFileOperation() {
         List<StoreFixture> intactStores = List.of(startStore(0), startStore(1));
-for (StoreFixture fixture : intactStores) {
-appendProducers(fixture, 4_000);
-fixture.evictCache();
-}
-String path = loadStoredLog(intactStores.get(1)).startProducers().listRuns().getFirst().getPath(StoreFixture.PARTITION);
+        for (StoreFixture fixture : intactStores) {
+            appendProducers(fixture, 4_000);
+            fixture.evictCache();
+        }
+        String path = loadStoredLog(intactStores.get(1))
+                .startProducers()
+                .listRuns()
+                .getFirst()
+                .getPath(StoreFixture.PARTITION);
         int operationCount = 0;
         for (boolean crashed = true; crashed; operationCount++) {
             ReplicatedStores replicas = new ReplicatedStores(operationCount, 2, StorageSettings.TINY);
@@ -133,7 +137,7 @@ String path = loadStoredLog(intactStores.get(1)).startProducers().listRuns().get
     @Test
     void mergesCanBeInterruptedAtEveryFileOperation() {
         StoreFixture source = startStore(0);
-appendProducers(source, 400, Long.MAX_VALUE);
+        appendProducers(source, 400, Long.MAX_VALUE);
         source.evictCache();
         SimulatedDisk.Snapshot disk = source.disk.captureSnapshot();
         for (int operationCount = 0; ; operationCount++) {
@@ -177,13 +181,16 @@ appendProducers(source, 400, Long.MAX_VALUE);
         ProducerIdRanges ranges = ProducerIdRanges.EMPTY;
         List<Long> allIds = new ArrayList<>();
         for (long block = 0; block < 1_000; block++) {
-            long[] ids = random.longs(100, block * ID_BLOCK_SIZE, block * ID_BLOCK_SIZE + 1_000 + block * 100).sorted().toArray();
+            long[] ids = random.longs(100, block * ID_BLOCK_SIZE, block * ID_BLOCK_SIZE + 1_000 + block * 100)
+                    .sorted()
+                    .toArray();
             Arrays.stream(ids).forEach(allIds::add);
             ranges = ranges.addIds(ids);
         }
         assertThat(ranges.ranges()).hasSize(ProducerIdRanges.MAX_RANGE_COUNT);
         assertThat(allIds).allMatch(ranges::containsId);
-        assertThat(LongStream.range(800, 1_000).map(block -> block * ID_BLOCK_SIZE + 200_000)).noneMatch(ranges::containsId);
+        assertThat(LongStream.range(800, 1_000).map(block -> block * ID_BLOCK_SIZE + 200_000))
+                .noneMatch(ranges::containsId);
     }
 
     private static boolean transferSnapshot(ReplicatedStores replicas) {
@@ -204,10 +211,10 @@ appendProducers(source, 400, Long.MAX_VALUE);
     }
 
     private static StoreFixture startStore(int nodeId) {
-return new ReplicatedStores(1, nodeId + 1, StorageSettings.TINY).getStore(nodeId);
-}
+        return new ReplicatedStores(1, nodeId + 1, StorageSettings.TINY).getStore(nodeId);
+    }
 
-private static void restoreDisk(ReplicatedStores replicas, int index, SimulatedDisk.Snapshot disk) {
+    private static void restoreDisk(ReplicatedStores replicas, int index, SimulatedDisk.Snapshot disk) {
         replicas.getStore(index).node.losePower();
         replicas.getStore(index).disk.restoreSnapshot(disk);
         replicas.restartStore(index);

@@ -118,10 +118,10 @@ final class ReplicatedStores {
     }
 
     RepairSource connectToStore(int ownIndex, int sourceIndex) {
-return new Peers(ownIndex).findSource(sourceIndex);
-}
+        return new Peers(ownIndex).findSource(sourceIndex);
+    }
 
-long countDamagedRanges(int index) {
+    long countDamagedRanges(int index) {
         return getStore(index).node.getMetrics().readGauge("storage_damaged_ranges");
     }
 
@@ -185,10 +185,10 @@ long countDamagedRanges(int index) {
                             .readSnapshot(partitionId, logStartOffset, addTimeout(callback));
                 }
 
-@Override
-public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
-getStore(brokerId).store.getRepairSource().readProducerBlocks(request, addTimeout(callback));
-}
+                @Override
+                public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+                    getStore(brokerId).store.getRepairSource().readProducerBlocks(request, addTimeout(callback));
+                }
             };
         }
 

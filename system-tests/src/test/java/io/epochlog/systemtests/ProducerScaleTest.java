@@ -1,33 +1,33 @@
 package io.epochlog.systemtests;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.Collections;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
-import io.epochlog.systemtests.fixture.ClusterFixture;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.RegisterExtension;
-
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.launcher.Polling;
+import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.WireClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Producers that each write one record to the same partition, whose retention deletes most records. A wiped broker then
@@ -45,8 +45,8 @@ class ProducerScaleTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     @RegisterExtension
-    final ClusterFixture fixture = new ClusterFixture(
-            ClusterSpec.DEFAULTS.withControllerCount(1).withJvmOptions(List.of("-Xmx512m")));
+    final ClusterFixture fixture =
+            new ClusterFixture(ClusterSpec.DEFAULTS.withControllerCount(1).withJvmOptions(List.of("-Xmx512m")));
 
     private final AtomicLong startedCount = new AtomicLong();
     private final Map<Long, Long> sampledOffsets = new ConcurrentHashMap<>();
@@ -56,7 +56,8 @@ class ProducerScaleTest {
     @Timeout(value = 60, unit = TimeUnit.MINUTES)
     void rebuiltReplicaRecognizesRetriesOfDeletedRecords() throws Exception {
         LocalCluster cluster = fixture.getCluster();
-        fixture.getClients().createTopic(PARTITION.topic(), 1, Map.of("retention.bytes", Long.toString(PRODUCER_COUNT * 4)));
+        fixture.getClients()
+                .createTopic(PARTITION.topic(), 1, Map.of("retention.bytes", Long.toString(PRODUCER_COUNT * 4)));
         try (var executor = Executors.newFixedThreadPool(CONNECTION_COUNT)) {
             List<Future<Long>> results = IntStream.range(0, CONNECTION_COUNT)
                     .mapToObj(index -> executor.submit(() -> runProducers(cluster.getNode(index % 3))))
@@ -83,24 +84,28 @@ class ProducerScaleTest {
         reportStep("restart after SIGKILL");
         fixture.runCommand("broker", "drain", "1").assertSuccess();
         fixture.runCommand("broker", "drain", "2").assertSuccess();
-        waitForPartition(partition -> partition.leader() != null && partition.leader().id() == 0);
+        waitForPartition(
+                partition -> partition.leader() != null && partition.leader().id() == 0);
         verifyRetries();
         reportStep("retries of " + sampledOffsets.size() + " producers on the rebuilt leader");
 
-        try (var files = Files.newDirectoryStream(cluster.getDirectory().getDataDirectory(0).resolve("logs"), "*.producers")) {
+        try (var files = Files.newDirectoryStream(
+                cluster.getDirectory().getDataDirectory(0).resolve("logs"), "*.producers")) {
             for (Path file : files) {
                 Files.delete(file);
             }
         }
         long producerId = Collections.min(sampledOffsets.keySet());
         try (WireClient leader = WireClient.connectToLeader(fixture.getClients(), PARTITION)) {
-            assertThat(leader.produceBatches(PARTITION, ShortLivedProducers.createBatch(producerId, 0)).errorCode())
+            assertThat(leader.produceBatches(PARTITION, ShortLivedProducers.createBatch(producerId, 0))
+                            .errorCode())
                     .as("error code of a retry without the producer state")
                     .isNotZero();
             waitForMetric("storage_repairs_total");
             reportStep("repair of the deleted producer files");
             verifyRetries();
-            assertThat(leader.produceBatches(PARTITION, ShortLivedProducers.createBatch(producerId, 1)).baseOffset())
+            assertThat(leader.produceBatches(PARTITION, ShortLivedProducers.createBatch(producerId, 1))
+                            .baseOffset())
                     .as("offset of the first record after one of each producer")
                     .isEqualTo(PRODUCER_COUNT);
         }
@@ -137,14 +142,26 @@ class ProducerScaleTest {
     }
 
     private void waitForMetric(String name) {
-        assertThat(Polling.waitUntil(TIMEOUT, () -> fixture.readMetric(0, name) > 0)).as(name).isTrue();
+        assertThat(Polling.waitUntil(TIMEOUT, () -> fixture.readMetric(0, name) > 0))
+                .as(name)
+                .isTrue();
     }
 
     private void waitForPartition(Predicate<TopicPartitionInfo> condition) {
         try (Admin admin = fixture.getClients().createAdmin()) {
-            assertThat(Polling.waitUntil(TIMEOUT, () -> admin.describeTopics(List.of(PARTITION.topic()))
-                    .allTopicNames().toCompletionStage().toCompletableFuture().join().values().stream()
-                    .allMatch(topic -> condition.test(topic.partitions().getFirst())))).isTrue();
+            assertThat(Polling.waitUntil(
+                            TIMEOUT,
+                            () -> admin
+                                    .describeTopics(List.of(PARTITION.topic()))
+                                    .allTopicNames()
+                                    .toCompletionStage()
+                                    .toCompletableFuture()
+                                    .join()
+                                    .values()
+                                    .stream()
+                                    .allMatch(topic ->
+                                            condition.test(topic.partitions().getFirst()))))
+                    .isTrue();
         }
     }
 

@@ -1,19 +1,19 @@
 package io.epochlog.systemtests;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.systemtests.fixture.WireClient;
 import io.epochlog.systemtests.fixture.StockClients;
+import io.epochlog.systemtests.fixture.WireClient;
 import io.epochlog.wire.BlockingConnection;
 import io.epochlog.wire.EncodedRequest;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -55,7 +55,8 @@ final class ShortLivedProducers implements AutoCloseable {
     }
 
     static ByteBuffer createBatch(long producerId, int sequence) {
-        byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(producerId + sequence).array();
+        byte[] value =
+                ByteBuffer.allocate(Long.BYTES).putLong(producerId + sequence).array();
         return MemoryRecords.withIdempotentRecords(
                         Compression.NONE, producerId, (short) 0, sequence, new SimpleRecord(1_000_000, value))
                 .buffer();
@@ -76,19 +77,27 @@ final class ShortLivedProducers implements AutoCloseable {
             leader.writeBytes(requests.toByteArray());
             for (long producerId : producerIds) {
                 var response = new ProduceResponseData(readBody(leader), PRODUCE_VERSION)
-                        .responses().iterator().next().partitionResponses().getFirst();
+                        .responses()
+                        .iterator()
+                        .next()
+                        .partitionResponses()
+                        .getFirst();
                 Errors error = Errors.forCode(response.errorCode());
                 if (error == Errors.NONE) {
                     offsets.put(producerId, response.baseOffset());
                 } else {
-                    assertThat(error).isIn(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+                    assertThat(error)
+                            .isIn(
+                                    Errors.NOT_LEADER_OR_FOLLOWER,
+                                    Errors.NOT_ENOUGH_REPLICAS,
+                                    Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
                 }
             }
             producerIds.removeIf(offsets::containsKey);
-if (!producerIds.isEmpty()) {
-leader.close();
-leader = WireClient.connectToLeader(clients, partition);
-}
+            if (!producerIds.isEmpty()) {
+                leader.close();
+                leader = WireClient.connectToLeader(clients, partition);
+            }
         }
         return offsets;
     }
@@ -112,12 +121,14 @@ leader = WireClient.connectToLeader(clients, partition);
     /** The batch is the last field, and all batches have the same size. */
     private byte[] encodeProduceRequest() {
         ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-        data.topicData().add(new ProduceRequestData.TopicProduceData()
-                .setName(partition.topic())
-                .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
-                        .setIndex(partition.partition())
-                        .setRecords(MemoryRecords.readableRecords(createBatch(0, 0))))));
-        return BlockingConnection.encodeFrame(EncodedRequest.encodeRequest(data, PRODUCE_VERSION, "scale", 0).payload());
+        data.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(partition.topic())
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setIndex(partition.partition())
+                                .setRecords(MemoryRecords.readableRecords(createBatch(0, 0))))));
+        return BlockingConnection.encodeFrame(
+                EncodedRequest.encodeRequest(data, PRODUCE_VERSION, "scale", 0).payload());
     }
 
     private static ByteBufferAccessor readBody(WireClient connection) throws IOException {

@@ -3,8 +3,8 @@ package io.epochlog.replication.protocol;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.RangeRequest;
 import io.epochlog.storage.ProducerBlocksRequest;
+import io.epochlog.storage.RangeRequest;
 
 /** R14: the only message that a damaged replica sends on a repair connection. One {@link RepairResponse} answers it. */
 public sealed interface RepairRequest {
@@ -16,6 +16,6 @@ public sealed interface RepairRequest {
     @WireTag(71)
     record ReadSnapshot(PartitionId partitionId, long logStartOffset) implements RepairRequest {}
 
-@WireTag(200)
-record ReadProducerBlocks(ProducerBlocksRequest request) implements RepairRequest {}
+    @WireTag(200)
+    record ReadProducerBlocks(ProducerBlocksRequest request) implements RepairRequest {}
 }

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link RepairRequest}. All components are null if the replica cannot answer now. */
 public record RepairResponse(
-        @Nullable RangeCopy range, @Nullable SnapshotCopy snapshot, @Nullable ByteBuffer producerBlocks) {
+        @Nullable RangeCopy range,
+        @Nullable SnapshotCopy snapshot,
+        @Nullable ByteBuffer producerBlocks) {
     public static final Codec<RepairResponse> CODEC = Codec.deriveFrom(RepairResponse.class);
     public static final RepairResponse EMPTY = new RepairResponse(null, null, null);
 

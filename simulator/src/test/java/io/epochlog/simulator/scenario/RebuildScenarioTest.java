@@ -1,20 +1,20 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.metadata.PartitionId;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.Map;
-import java.util.List;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.storage.PartitionLog;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +35,8 @@ final class RebuildScenarioTest {
         scenario.runForMs(5_000);
         KafkaTestClient client = scenario.connectClient(A);
         for (int index = 0; index < PARTITION_COUNT * BATCH_COUNT; index++) {
-            assertThat(client.produceBatch(index % PARTITION_COUNT, KafkaTestClient.createBatch(index, 0, RECORDS_PER_BATCH)))
+            assertThat(client.produceBatch(
+                            index % PARTITION_COUNT, KafkaTestClient.createBatch(index, 0, RECORDS_PER_BATCH)))
                     .startsWith("offset=");
         }
         scenario.cluster.startNode(C);
@@ -55,8 +56,10 @@ final class RebuildScenarioTest {
         ClusterScenario scenario = new ClusterScenario();
         assertOriginalOffsets(scenario.connectClient(A));
         scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, PRODUCER_COUNT);
-scenario.callController(
-                A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, scenario.getState().epoch(), PRODUCER_COUNT));
+        scenario.callController(
+                A,
+                new ControllerRequest.DeleteRecords(
+                        Scenario.PARTITION_ID, scenario.getState().epoch(), PRODUCER_COUNT));
         scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == PRODUCER_COUNT);
         scenario.getNode(C).kill();
         scenario.getNode(C).getDisk().wipe();
@@ -70,7 +73,8 @@ scenario.callController(
             scenario.startBrokers(interruptedBrokerId);
         }
         scenario.waitUntil(scenario.cluster::isHealthy);
-        assertThat(scenario.getNode(C).getMetrics().getCount("storage_downloaded_producer_bytes_total")).isPositive();
+        assertThat(scenario.getNode(C).getMetrics().getCount("storage_downloaded_producer_bytes_total"))
+                .isPositive();
         for (int brokerId : List.of(A, B)) {
             scenario.callController(C, new ControllerRequest.SetDraining(brokerId, true));
         }
@@ -82,13 +86,17 @@ scenario.callController(
 
     private static void assertOriginalOffsets(KafkaTestClient client) {
         for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
-            assertThat(client.produceBatch(0, KafkaTestClient.createBatch(producerId, 0, 1))).isEqualTo("offset=" + producerId);
+            assertThat(client.produceBatch(0, KafkaTestClient.createBatch(producerId, 0, 1)))
+                    .isEqualTo("offset=" + producerId);
         }
     }
 
     private static void awaitCompleteLogs(ClusterScenario scenario, int logCount) {
         scenario.waitUntil(() -> {
-            assertThat(streamDurableOffsets(scenario).filter(offset -> offset > 0).count() - countCompleteLogs(scenario))
+            assertThat(streamDurableOffsets(scenario)
+                                    .filter(offset -> offset > 0)
+                                    .count()
+                            - countCompleteLogs(scenario))
                     .as("partly copied logs")
                     .isLessThan(PARTITION_COUNT / 2);
             return countCompleteLogs(scenario) >= logCount;
@@ -96,7 +104,9 @@ scenario.callController(
     }
 
     private static long countCompleteLogs(ClusterScenario scenario) {
-        return streamDurableOffsets(scenario).filter(offset -> offset == BATCH_COUNT * RECORDS_PER_BATCH).count();
+        return streamDurableOffsets(scenario)
+                .filter(offset -> offset == BATCH_COUNT * RECORDS_PER_BATCH)
+                .count();
     }
 
     private static LongStream streamDurableOffsets(ClusterScenario scenario) {
@@ -112,8 +122,16 @@ scenario.callController(
         ReplicationSettings defaults = base.replication();
         return new NodeSettings(
                 base.storage(),
-                new ReplicationSettings(defaults.sendIntervalNanos(), defaults.stallTimeoutMs(), defaults.liveWindowBytes(),
-                        2_000, 500, defaults.lookupEpochCount(), defaults.retentionIntervalMs()),
-                base.kafkaApi(), base.controller(), base.raft());
+                new ReplicationSettings(
+                        defaults.sendIntervalNanos(),
+                        defaults.stallTimeoutMs(),
+                        defaults.liveWindowBytes(),
+                        2_000,
+                        500,
+                        defaults.lookupEpochCount(),
+                        defaults.retentionIntervalMs()),
+                base.kafkaApi(),
+                base.controller(),
+                base.raft());
     }
 }
