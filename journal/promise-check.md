@@ -402,6 +402,7 @@ damaged. The product stops there by design. Deleting automatically would also re
 | 100,001 to about 112,600 | 58c395b | 9: fault 4 seven times, one batch without a copy, one `INVALID_RECORD` that was not analyzed |
 | 1,000,000 to 1,023,999 | 3, 4, 6 and 7 fixed | 48: faults 2 and 5, one error of the new check, and 45 after a recovery. The three of those that were examined had lost the recovered log, and the stricter operator did not repeat the command |
 | 2,000,000 to 2,023,999 | also 2 and 5 | 2: fault 1, one batch without a copy. Both pass now |
-| 2,024,000 to 2,029,999, each with a forced election | the same | 1: a forced leader had lost all its files |
+| 2,024,000 to 2,029,999, each with a forced election | the same | 1: a forced leader had lost all its files. It still exceeds the limit of 30 s, and passed once with 200 s: giving up the producer state takes seven attempts, up to 5 s apart |
+| 1,735 from 3,000,001 | 3ef12ae6, with all fixes | 0 |
 
 Wrong guess: that deleting the archive `0.1.0.zip` weakened `DataCompatibilityTest`. Its checkpoint format was never released.
