@@ -162,6 +162,9 @@ final class Follower implements Role {
             return;
         }
         phase = new Downloading();
+        // On a full disk, the records that the leader has deleted may occupy the space that the copy needs.
+        leaderLogStartOffset = snapshot.offset();
+        applyLeaderLogStart();
         log.downloadSnapshot(
                 snapshot,
                 new RemoteRepairSource(

@@ -58,7 +58,7 @@ final class SnapshotDownload {
             if (canceled.getAsBoolean()
                     || attemptCount > MAX_ATTEMPTS_PER_PART
                     || !writer.getPolicy().allowsSeveralRuns()
-                    || journal.getDiskSpace().isDiskFull()) {
+                    || journal.getDiskSpace().isReserveExhausted()) {
                 abortTransfer();
             } else if (firstIndex == localFile.blockCount()) {
                 callback.accept(localFile);

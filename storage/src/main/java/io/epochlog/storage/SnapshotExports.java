@@ -112,6 +112,14 @@ final class SnapshotExports {
     private Export startExport(Key key) {
         Export export = new Export();
         export.startMs = context.loop().getMonotonicMs();
+        ProducerRunPolicy policy =
+                new ProducerRunPolicy(context.settings(), journal.getState().getFeatureVersion());
+        if (journal.getDiskSpace().isDiskFull()
+                && key.log().getStoredLog().startProducers().runs().stream().anyMatch(policy::isLarge)) {
+            // The file could use up the reserve, which elections and retention need.
+            context.loop().execute(() -> completeExport(key, export, null, null));
+            return export;
+        }
         journal.getProducerFiles()
                 .writeInBackground(
                         key.log().getPartitionId(),

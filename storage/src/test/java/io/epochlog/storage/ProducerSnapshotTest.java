@@ -176,6 +176,22 @@ class ProducerSnapshotTest {
     }
 
     @Test
+    void largeExportWaitsForDiskSpace() {
+        StoreFixture source = StoreFixture.startStore(1);
+        appendProducers(source, 2_000);
+        source.disk.setCapacityBytes(source.disk.getUsedBytes() * 21 / 20);
+        source.restartAfterPowerLoss();
+        source.waitUntil(source.store::isDiskFull);
+        assertThat(source.<LogSnapshot>awaitResult(source.getLog()::createSnapshot))
+                .isNull();
+        source.disk.setCapacityBytes(1L << 30);
+        source.waitUntil(() -> !source.store.isDiskFull());
+        assertThat(source.<LogSnapshot>awaitResult(source.getLog()::createSnapshot)
+                        .producerFile())
+                .isNotNull();
+    }
+
+    @Test
     void idRangesCoverAllIdsAndExcludeTheRestOfCurrentBlocks() {
         Random random = new Random(1);
         ProducerIdRanges ranges = ProducerIdRanges.EMPTY;
