@@ -12,10 +12,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each scenario passes with the production code, and fails in the expected way without the clause that it tests. */
+@Tag("long")
 class QuorumMutationTest {
     private static final int SEED_COUNT = 10;
     private static final MutantLoader MUTANTS = new MutantLoader(

@@ -35,7 +35,9 @@ class ManifestTest {
         writeSegments(1, 60);
 
         for (String path : fixture.disk.listFiles("")) {
-            assertThat(path).matches("identity|checkpoint|wal/\\d+\\.wal|logs/[^/]+\\.(segment|index|producers)");
+            // 0.1.0 reads only *.wal in wal/, so it ignores the second copy of the identity there.
+            assertThat(path)
+                    .matches("(wal/)?identity|checkpoint|wal/\\d+\\.wal|logs/[^/]+\\.(segment|index|producers)");
             assertThat(fixture.disk.readFile(path).getInt(4))
                     .as("version of path=%s", path)
                     .isEqualTo(path.equals("checkpoint") ? 2 : 1);

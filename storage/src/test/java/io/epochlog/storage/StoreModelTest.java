@@ -8,6 +8,7 @@ import io.epochlog.testkit.SimulatedDisk;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Seeded runs of {@link ModelChecker}. The property {@code storage.seedCount} sets the number of seeds. */
 @ParameterizedClass
 @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
+@Tag("long")
 class StoreModelTest {
     @Parameter
     int featureVersion;

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bench command against real processes, with stock and light clients. */
+@Tag("long")
 class BenchCommandTest {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture();
@@ -55,7 +56,6 @@ class BenchCommandTest {
     }
 
     @Test
-    @Tag("long")
     void foreignRecordFailsTheRun() throws Exception {
         Map<String, Object> properties = Map.of("bootstrap.servers", CLUSTER.getBootstrapServers());
         try (TestProcess bench = createBench("--set", "group_protocol=classic").start();
@@ -75,7 +75,6 @@ class BenchCommandTest {
     }
 
     @Test
-    @Tag("long")
     void shardsMergeIntoOneVerifiedRun(@TempDir Path directory) {
         String startTime = Long.toString(Instant.now().getEpochSecond() + SHARD_START_DELAY_SECONDS);
         String firstFile = directory.resolve("0.result").toString();
@@ -96,7 +95,6 @@ class BenchCommandTest {
     }
 
     @Test
-    @Tag("long")
     void runsAsManyProcessesAsTheOpenFileLimitNeeds() {
         List<String> command = new ArrayList<>(List.of("prlimit", "--nofile=1500"));
         command.addAll(Installation.createCommand(

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The packaged archive, unpacked elsewhere and run through a symbolic link. */
+@Tag("long")
 class DistributionTest {
     private static final String VERSION = System.getProperty("epochlog.version");
 
@@ -40,7 +41,6 @@ class DistributionTest {
     }
 
     @Test
-    @Tag("long")
     void demoPassesAndCleansUp() {
         CommandResult result =
                 createCommand("demo", "--temporary-directory", "demo").run().assertSuccess();
@@ -49,7 +49,6 @@ class DistributionTest {
     }
 
     @Test
-    @Tag("long")
     void terminatedDemoCleansUp() {
         try (TestProcess demo =
                 createCommand("demo", "--temporary-directory", "demo").start()) {
@@ -68,7 +67,6 @@ class DistributionTest {
     }
 
     @Test
-    @Tag("long")
     void nodesExitWithKilledDemo() {
         try (TestProcess demo =
                 createCommand("demo", "--temporary-directory", "demo").start()) {

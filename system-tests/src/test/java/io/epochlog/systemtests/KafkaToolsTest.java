@@ -19,6 +19,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Apache Kafka's own command-line tools, unchanged, as separate processes. */
+@Tag("long")
 class KafkaToolsTest {
     private static final String REASSIGN = "reassign.ReassignPartitionsCommand";
     private static final String GROUPS = "consumer.group.ConsumerGroupCommand";
@@ -32,7 +33,6 @@ class KafkaToolsTest {
     private final StockClients clients = FIXTURE.getClients();
 
     @Test
-    @Tag("long")
     void administersTopicsAndSettings() {
         runTool("TopicCommand", "--create --topic settings --partitions 2 --config retention.ms=60000");
         runTool("TopicCommand", "--alter --topic settings --partitions 5");
@@ -59,7 +59,6 @@ class KafkaToolsTest {
     }
 
     @Test
-    @Tag("long")
     void runsPerformanceTestsAndResetsOffsets() throws Exception {
         clients.createTopic("perf", 1);
         assertThat(runTool("ProducerPerformance", "--topic perf --num-records 2000 --record-size 100 --throughput -1"))
@@ -105,7 +104,6 @@ class KafkaToolsTest {
     }
 
     @Test
-    @Tag("long")
     void executesItsOwnRollbackPlan() throws Exception {
         runTool("TopicCommand", "--create --topic reverted --replica-assignment 0:1:2");
         String plan = " --reassignment-json-file "
@@ -131,7 +129,6 @@ class KafkaToolsTest {
     }
 
     @Test
-    @Tag("long")
     void keepsRecordsDeletedAfterLeaderIsKilled() throws Exception {
         runTool("TopicCommand", "--create --topic trimmed --replica-assignment 2:1:0");
         List<LogRecord> records = clients.produceRecords("trimmed", 1_000);
