@@ -1,5 +1,6 @@
 package io.epochlog.server;
 
+import io.epochlog.server.peer.HostResolver;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
@@ -27,7 +28,8 @@ public final class ServerMain {
     public static void runNode(Path configFile) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         try {
-            Logging.configureLogging();
+            HostResolver.configureJvmCache();
+Logging.configureLogging();
             SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);
             NodeConfig config = NodeConfig.readFile(configFile);
             Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));

@@ -83,7 +83,11 @@ final class PeerChannel implements PeerConnection {
         listener = closed ? null : peerListener;
     }
 
-    boolean isClosed() {
+    boolean isConnecting() {
+ return !established && !closed;
+}
+
+boolean isClosed() {
         return closed;
     }
 

@@ -41,9 +41,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
     private final Map<Integer, Function<PeerConnection, PeerListener>> acceptorsByServiceIndex = new HashMap<>();
     private final ThrottledLog log = new ThrottledLog(TcpPeerNetwork.class);
-    /** Name resolution blocks. Threads are created on demand, so that one slow name delays no other. */
-    private final ExecutorService resolver = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("resolver").daemon().factory());
+    private final HostResolver resolver;
 
     private int acceptedCount;
 
@@ -61,6 +59,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
         this.connectTimeoutMs = connectTimeoutMs;
         this.maxAcceptedCount = maxAcceptedCount;
         this.tls = tls;
+ resolver = new HostResolver(loop);
     }
 
     /** Binds the peer port and returns its number. Blocks, so the caller is not the state thread. */
@@ -81,15 +80,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
                 loop, log, versions, connectTimeoutMs, (peer, answer) -> handleAnswer(peer, offer, answer));
         connection.setRemoteNodeId(nodeId);
         connection.setListener(listener);
-        Runnable resolution = () -> {
-            InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
-            loop.execute(() -> connectSocket(connection, address, offer));
-        };
-        if (NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host())) {
-            resolution.run();
-        } else {
-            resolver.execute(resolution);
-        }
+        resolver.resolveEndpoint(endpoint, address -> connectSocket(connection, address, offer), connection::isConnecting, () -> connection.abort(CloseReason.CLOSED));
         return connection;
     }
 
