@@ -1,5 +1,7 @@
 package io.epochlog.cli.operator;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -55,7 +57,7 @@ final class ClusterView {
 
     /** Uses the first of {@code bootstrapBrokers} that answers. */
     static ClusterView connect(OperatorTransport transport, List<Endpoint> bootstrapBrokers) {
-        List<String> failures = new ArrayList<>();
+        Set<String> failures = new LinkedHashSet<>();
         for (Endpoint broker : bootstrapBrokers) {
             try {
                 OperatorResponse response = transport.sendRequest(broker, new OperatorRequest.DescribeCluster());

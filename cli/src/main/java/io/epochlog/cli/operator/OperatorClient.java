@@ -58,10 +58,14 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
 
     @Override
     public OperatorResponse sendRequest(Endpoint broker, OperatorRequest request) {
-        return exchangeFrames(
+ OperatorResponse response = exchangeFrames(
                 broker,
                 OperatorProtocol.encodeRequest(request, CLIENT_ID, ++correlationId),
                 payload -> OperatorProtocol.decodeResponse(payload, correlationId));
+        if (response instanceof OperatorResponse.Unavailable(String reason)) {
+            throw new CommandException("no controller is active: " + reason);
+        }
+        return response;
     }
 
     /** Sends a request of Kafka's protocol, for what the stock clients hide. */
@@ -124,7 +128,7 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
                                     ? "authentication failed"
                                     : state.exception().getMessage();
                         default ->
-                            "it closed the connection, so it is starting, isolated or not an epochlog broker, or it needs --command-config for TLS or SASL";
+                            "it closed the connection, so it is starting, isolated, waiting for the controllers (its log then names the cause and the remedy) or not an epochlog broker, or it needs --command-config for TLS or SASL";
                     });
         }
     }

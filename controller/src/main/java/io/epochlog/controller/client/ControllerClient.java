@@ -190,6 +190,11 @@ public final class ControllerClient implements ControllerChannel {
         return lastConfirmationMs;
     }
 
+    @Override
+    public @Nullable String findInactiveReason() {
+        return links.findInactiveReason();
+    }
+
     /** During an upgrade, the active controller may run a release that lacks the request. */
     private void transmitRequest(BrokerMessage.Request message) {
         Class<?> requestType = message.request().getClass();

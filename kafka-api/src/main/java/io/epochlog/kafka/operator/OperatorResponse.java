@@ -39,6 +39,10 @@ public sealed interface OperatorResponse {
     @WireTag(5)
     record Replicas(List<ReplicaState> replicas) implements OperatorResponse {}
 
+    /** The answer to any request while the broker cannot serve because no controller is active. The connection then closes. */
+    @WireTag(160)
+    record Unavailable(String reason) implements OperatorResponse {}
+
     /** {@code failedIds} are those of {@code controllerIds} that the active controller does not count in its quorum. */
     @WireTag(40)
     record Controllers(

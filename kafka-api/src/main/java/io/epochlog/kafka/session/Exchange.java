@@ -1,5 +1,6 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.codec.RequestHeaderReader;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.MemoryAccount;
@@ -97,7 +98,11 @@ public final class Exchange implements Runnable {
         return pooled;
     }
 
-    boolean isProduce() {
+    boolean isOperatorRequest() {
+ return apiKey == OperatorProtocol.API_KEY;
+}
+
+boolean isProduce() {
         return apiKey == ApiKeys.PRODUCE.id;
     }
 

@@ -1,5 +1,7 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.codec.RequestHeaderReader;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Timer;
@@ -215,6 +217,7 @@ public final class Session implements ClientSession {
 
     void addExchange(Exchange exchange) {
         if (closed || !registry.isAcceptingRequests()) {
+ explainUnavailability(exchange);
             closeConnection();
             return;
         }
@@ -291,6 +294,20 @@ public final class Session implements ClientSession {
             sendCompletedResponses();
             releaseState();
             connection.close();
+        }
+    }
+
+    /** An unregistered broker knows no users, so with authentication the reason is only in the logs. */
+    private void explainUnavailability(Exchange exchange) {
+        if (closed || !exchange.isOperatorRequest() || context.settings().security().authenticationRequired()) {
+            return;
+        }
+        String reason = context.controller().findInactiveReason();
+        if (reason != null) {
+            recordArrival(exchange);
+            startedExchanges.addLast(exchange);
+            exchange.recordStart();
+            exchange.sendBytes(OperatorProtocol.RESPONSE_CODEC.encode(new OperatorResponse.Unavailable(reason)));
         }
     }
 

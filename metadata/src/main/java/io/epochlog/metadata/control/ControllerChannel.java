@@ -38,6 +38,11 @@ public interface ControllerChannel {
      */
     long getLastConfirmationMs();
 
+    /** Returns why no controller is active, with the remedy, or null if no controller has given a reason. */
+    default @Nullable String findInactiveReason() {
+        return null;
+    }
+
     /**
      * R16: runs {@code task} once no recovery can undo the operators' changes in the current image, inside this call if that
      * is so already. Whatever deletes data because of the metadata waits for this. A recovery drops waiting tasks.
