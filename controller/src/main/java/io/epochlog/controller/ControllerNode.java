@@ -248,6 +248,11 @@ public final class ControllerNode {
         }
 
         @Override
+        public int getFeatureVersion() {
+            return getImage().getFeatureVersion();
+        }
+
+        @Override
         public @Nullable UUID getClusterId() {
             return getImage().getClusterId();
         }

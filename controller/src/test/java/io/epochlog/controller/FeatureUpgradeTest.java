@@ -7,6 +7,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.testkit.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
 /** The feature version of new, upgraded and partly upgraded clusters. */
@@ -15,6 +16,21 @@ class FeatureUpgradeTest {
 
     private final TestCluster cluster =
             new TestCluster(1, 3, TestCluster.WITHOUT_BALANCING.withInitialFeatureVersion(FeatureVersion.V1));
+
+    @Test
+    void keepsEmptiedControllerOfEarlierReleaseOutOfFinalizedQuorum() {
+        assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+        cluster.runForMs(500);
+        int controllerId = TestCluster.CONTROLLER_IDS.getFirst();
+        SimulatedNode node = cluster.simulation.getNode(controllerId);
+        node.kill();
+        node.getDisk().wipe();
+        node.setMaxProtocolVersion(FeatureVersion.V1);
+        cluster.startController(controllerId);
+        cluster.runForMs(5_000);
+        assertThat(node.getMetrics().readGauge("raft_term")).isZero();
+        assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+    }
 
     @Test
     void startsNewClusterAtLatestVersion() {

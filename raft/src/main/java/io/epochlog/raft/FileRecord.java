@@ -48,4 +48,8 @@ sealed interface FileRecord {
     /** R13: the controller has caught up on this log file. An empty disk is flagged by the absence of this record. */
     @WireTag(161)
     record CaughtUp() implements FileRecord {}
+
+    /** The applied feature version, from 2 on. It is also the log file's format version, which stops an earlier release. */
+    @WireTag(162)
+    record Version(int featureVersion) implements FileRecord {}
 }

@@ -27,6 +27,8 @@ final class LocalVoter implements PeerLink.Listener {
     /** Whether the disk lacks the record that this controller has caught up on it. */
     private boolean diskFlagged;
 
+    private int featureVersion;
+
     LocalVoter(
             NodeRuntime runtime,
             QuorumConfig config,
@@ -35,6 +37,7 @@ final class LocalVoter implements PeerLink.Listener {
             RecoveredState state) {
         recovered = state;
         diskFlagged = state.flagged();
+        featureVersion = state.featureVersion();
         clusterIdGuard = new ClusterIdGuard(config);
         clusterIdGuard.setClusterId(state.clusterId());
         context = new VoterContext(
@@ -73,6 +76,11 @@ final class LocalVoter implements PeerLink.Listener {
     @Override
     public List<Integer> listMemberIds() {
         return context.memberships().getLatest().listMemberIds();
+    }
+
+    @Override
+    public int getFeatureVersion() {
+        return featureVersion;
     }
 
     @Override
@@ -179,6 +187,10 @@ final class LocalVoter implements PeerLink.Listener {
         if (committedId != null && clusterIdGuard.getClusterId() == null) {
             clusterIdGuard.setClusterId(committedId);
             context.store().persistRecord(new FileRecord.ClusterId(committedId));
+        }
+        if (context.listener().getFeatureVersion() > featureVersion) {
+            featureVersion = context.listener().getFeatureVersion();
+            context.store().persistRecord(new FileRecord.Version(featureVersion));
         }
         // Only five voters consult the flag, and feature version 1 lacks the record.
         if (diskFlagged

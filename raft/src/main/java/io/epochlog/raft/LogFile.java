@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -35,6 +36,7 @@ final class LogFile {
     private final List<FileRecord.Entry> entries = new ArrayList<>();
     private LogPosition base = LogPosition.EMPTY;
     private int term;
+    private int featureVersion = FeatureVersion.V1;
     private List<Integer> initialVoterIds;
     private boolean flagged = true;
     private @Nullable UUID clusterId;
@@ -81,12 +83,17 @@ final class LogFile {
                 damaged,
                 flagged,
                 Membership.createWithoutLearners(initialVoters),
+                featureVersion,
                 clusterId);
     }
 
     void appendRecord(FileRecord record) throws IOException {
         applyRecord(record);
-        Objects.requireNonNull(file).appendRecord(toStoredForm(record));
+        if (record instanceof FileRecord.Version) {
+            rewriteFile();
+        } else {
+            Objects.requireNonNull(file).appendRecord(toStoredForm(record));
+        }
     }
 
     /** Removes entries. Deletion evidence: the durable snapshot at {@code snapshotPosition} covers or contradicts them. */
@@ -127,6 +134,7 @@ final class LogFile {
             }
             case FileRecord.ClusterId cluster -> clusterId = cluster.clusterId();
             case FileRecord.Term current -> term = current.term();
+            case FileRecord.Version version -> featureVersion = version.featureVersion();
             case FileRecord.CaughtUp _ -> flagged = false;
             case FileRecord.MembershipEntry entry ->
                 applyRecord(new FileRecord.Entry(entry.position(), null, entry.membership()));
@@ -176,6 +184,9 @@ final class LogFile {
         }
         List<FileRecord> records = new ArrayList<>();
         records.add(new FileRecord.LogStart(config.localId(), initialVoterIds, base));
+        if (featureVersion > FeatureVersion.V1) {
+            records.add(new FileRecord.Version(featureVersion));
+        }
         if (!flagged) {
             records.add(new FileRecord.CaughtUp());
         }
@@ -184,7 +195,7 @@ final class LogFile {
         }
         records.add(new FileRecord.Term(term));
         entries.forEach(entry -> records.add(toStoredForm(entry)));
-        file = RecordFile.replaceFile(disk, PATH, FileRecord.CODEC, records);
+        file = RecordFile.replaceFile(disk, PATH, FileRecord.CODEC, featureVersion, records);
     }
 
     private void preserveDamagedFiles(boolean snapshotDamaged) throws IOException {

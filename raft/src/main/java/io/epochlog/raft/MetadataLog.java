@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -77,6 +78,11 @@ public interface MetadataLog {
 
         /** The entry just applied was appended after this process started, so it is not one from a restored disk. */
         default void handleNewEntry() {}
+
+        /** Returns the feature version of the applied state. It never decreases. */
+        default int getFeatureVersion() {
+            return FeatureVersion.V1;
+        }
 
         /** Returns the cluster ID in the applied state, or null if it has none yet. It never changes once set. */
         default @Nullable UUID getClusterId() {

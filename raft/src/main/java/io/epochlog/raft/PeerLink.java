@@ -158,6 +158,12 @@ final class PeerLink {
             return;
         }
         checkIncarnation(incarnation);
+        // Release 0.1.0 would join and vote, while it skips the entries that it cannot decode.
+        if (connection.getProtocolVersion() < listener.getFeatureVersion()) {
+            throw new MalformedDataException("voterId=" + peerId + " supports featureVersion="
+                    + connection.getProtocolVersion() + ", but the cluster has featureVersion="
+                    + listener.getFeatureVersion() + "; upgrade this controller");
+        }
         checkMemberIds(hello.memberIds(), connection.getProtocolVersion());
         if (outbound != null) {
             outbound.close();
@@ -278,6 +284,8 @@ final class PeerLink {
     /** The local voter. */
     interface Listener {
         List<Integer> listMemberIds();
+
+        int getFeatureVersion();
 
         PeerMessage.Status createStatus();
 

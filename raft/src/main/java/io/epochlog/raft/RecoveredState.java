@@ -18,6 +18,7 @@ record RecoveredState(
         boolean damaged,
         boolean flagged,
         Membership initialMembership,
+        int featureVersion,
         @Nullable UUID clusterId) {
     Membership getSnapshotMembership() {
         return Objects.requireNonNullElse(snapshot.membership(), initialMembership);

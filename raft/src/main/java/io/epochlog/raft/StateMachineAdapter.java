@@ -88,7 +88,7 @@ final class StateMachineAdapter implements StateMachine {
             if (entryTerm >= fenceTerm) {
                 events.add(listener::handleNewEntry);
             }
-        } else if (operation instanceof Membership membership) {
+        } else if (operation instanceof Membership membership && commitIndex > 1) {
             LOGGER.info(
                     "The controller quorum has voterIds={} and learnerIds={} from index={}",
                     membership.voterIds(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.raft.PeerMessage.Ballot;
 import io.epochlog.raft.PeerMessage.BallotResult;
 import io.epochlog.raft.PeerMessage.Status;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerService;
@@ -64,6 +65,11 @@ final class BallotScenario implements PeerLink.Listener {
     @Override
     public List<Integer> listMemberIds() {
         return quorum.listNodeIds();
+    }
+
+    @Override
+    public int getFeatureVersion() {
+        return FeatureVersion.V2;
     }
 
     @Override

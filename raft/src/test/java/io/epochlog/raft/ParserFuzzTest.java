@@ -118,12 +118,13 @@ class ParserFuzzTest {
     void refusesNewerFileFormat() throws IOException {
         SimulatedDisk disk = new SimulatedDisk(1);
         new LogFile(disk, CONFIG).recoverState();
-        ByteBuffer content = disk.readFile(LogFile.PATH).putInt(4, 2);
+        ByteBuffer content = disk.readFile(LogFile.PATH).putInt(4, FeatureVersion.LATEST + 1);
         CRC32C checksum = new CRC32C();
         checksum.update(new byte[Long.BYTES]);
         checksum.update(content.slice(0, 16));
         disk.replaceFile(LogFile.PATH, content.putInt(16, (int) checksum.getValue()));
-        assertThatThrownBy(new LogFile(disk, CONFIG)::recoverState).hasMessageContaining("formatVersion=2");
+        assertThatThrownBy(new LogFile(disk, CONFIG)::recoverState)
+                .hasMessageContaining("formatVersion=" + (FeatureVersion.LATEST + 1));
     }
 
     private RaftMessage decodeMessage(ByteBuffer bytes) {

@@ -1,11 +1,11 @@
 package io.epochlog.server;
 
-import io.epochlog.server.peer.HostResolver;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.monitoring.Logging;
 import io.epochlog.server.monitoring.SwallowedFailureAppender;
+import io.epochlog.server.peer.HostResolver;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
@@ -29,7 +29,7 @@ public final class ServerMain {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         try {
             HostResolver.configureJvmCache();
-Logging.configureLogging();
+            Logging.configureLogging();
             SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);
             NodeConfig config = NodeConfig.readFile(configFile);
             Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));

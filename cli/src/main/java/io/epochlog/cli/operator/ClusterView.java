@@ -1,7 +1,5 @@
 package io.epochlog.cli.operator;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -15,9 +13,11 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;

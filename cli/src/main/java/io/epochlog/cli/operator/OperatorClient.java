@@ -58,7 +58,7 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
 
     @Override
     public OperatorResponse sendRequest(Endpoint broker, OperatorRequest request) {
- OperatorResponse response = exchangeFrames(
+        OperatorResponse response = exchangeFrames(
                 broker,
                 OperatorProtocol.encodeRequest(request, CLIENT_ID, ++correlationId),
                 payload -> OperatorProtocol.decodeResponse(payload, correlationId));

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.codec.RequestHeaderReader;
+import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
@@ -99,10 +99,10 @@ public final class Exchange implements Runnable {
     }
 
     boolean isOperatorRequest() {
- return apiKey == OperatorProtocol.API_KEY;
-}
+        return apiKey == OperatorProtocol.API_KEY;
+    }
 
-boolean isProduce() {
+    boolean isProduce() {
         return apiKey == ApiKeys.PRODUCE.id;
     }
 

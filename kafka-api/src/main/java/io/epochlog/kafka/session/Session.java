@@ -1,8 +1,8 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.kafka.operator.OperatorResponse;
-import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.codec.RequestHeaderReader;
+import io.epochlog.kafka.operator.OperatorProtocol;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Timer;
 import java.net.InetAddress;
@@ -217,7 +217,7 @@ public final class Session implements ClientSession {
 
     void addExchange(Exchange exchange) {
         if (closed || !registry.isAcceptingRequests()) {
- explainUnavailability(exchange);
+            explainUnavailability(exchange);
             closeConnection();
             return;
         }
@@ -299,7 +299,9 @@ public final class Session implements ClientSession {
 
     /** An unregistered broker knows no users, so with authentication the reason is only in the logs. */
     private void explainUnavailability(Exchange exchange) {
-        if (closed || !exchange.isOperatorRequest() || context.settings().security().authenticationRequired()) {
+        if (closed
+                || !exchange.isOperatorRequest()
+                || context.settings().security().authenticationRequired()) {
             return;
         }
         String reason = context.controller().findInactiveReason();

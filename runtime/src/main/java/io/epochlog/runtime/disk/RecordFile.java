@@ -1,5 +1,6 @@
 package io.epochlog.runtime.disk;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.network.PeerNetwork;
@@ -18,16 +19,18 @@ import java.util.zip.CRC32C;
  */
 public final class RecordFile<T> implements Closeable {
     private static final int MAGIC = 0x454C5246;
-    private static final int VERSION = 1;
+
     private static final int HEADER_BYTES = 20;
     private static final int FRAME_BYTES = 8;
     private static final int MAX_TRANSFER_BYTES = 1024 * 1024;
 
     private final DiskFile file;
     private final Codec<T> codec;
+    private final int formatVersion;
     private long sizeBytes = HEADER_BYTES;
 
-    private RecordFile(DiskFile file, Codec<T> codec) {
+    private RecordFile(DiskFile file, Codec<T> codec, int formatVersion) {
+        this.formatVersion = formatVersion;
         this.codec = codec;
         this.file = file;
     }
@@ -35,8 +38,14 @@ public final class RecordFile<T> implements Closeable {
     /** Atomically and durably replaces {@code path} with {@code records}, and returns it open for appending. */
     public static <T> RecordFile<T> replaceFile(Disk disk, String path, Codec<T> codec, List<? extends T> records)
             throws IOException {
+        return replaceFile(disk, path, codec, FeatureVersion.V1, records);
+    }
+
+    /** A release whose latest feature version is below {@code formatVersion} refuses to read the file. */
+    public static <T> RecordFile<T> replaceFile(
+            Disk disk, String path, Codec<T> codec, int formatVersion, List<? extends T> records) throws IOException {
         String temporaryPath = path + ".tmp";
-        RecordFile<T> created = new RecordFile<>(disk.open(temporaryPath), codec);
+        RecordFile<T> created = new RecordFile<>(disk.open(temporaryPath), codec, formatVersion);
         try {
             created.file.truncate(0);
             for (T record : records) {
@@ -117,8 +126,10 @@ public final class RecordFile<T> implements Closeable {
     }
 
     private void writeHeader() throws IOException {
-        ByteBuffer header =
-                ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION).putLong(sizeBytes);
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(MAGIC)
+                .putInt(formatVersion)
+                .putLong(sizeBytes);
         file.write(
                 header.putInt(computeChecksum(0, header.slice(0, header.position())))
                         .flip(),
@@ -134,8 +145,9 @@ public final class RecordFile<T> implements Closeable {
             return Long.MAX_VALUE;
         }
         int version = header.getInt();
-        if (version != VERSION) {
-            throw new OperatorException(path + " has formatVersion=" + version + ", but this release reads " + VERSION);
+        if (version < FeatureVersion.V1 || version > FeatureVersion.LATEST) {
+            throw new OperatorException(
+                    path + " has formatVersion=" + version + ", but this release reads up to " + FeatureVersion.LATEST);
         }
         return header.getLong();
     }

@@ -1,18 +1,18 @@
 package io.epochlog.server.peer;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import io.epochlog.runtime.network.Endpoint;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import io.epochlog.server.loop.IoLoop;
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import io.epochlog.server.loop.IoLoop;
-import java.util.List;
-import io.netty.util.NetUtil;
-import java.util.concurrent.TimeUnit;
 import java.net.UnknownHostException;
 import java.security.Security;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Resolves the host names of peers off the state thread, and notices when a name moves to another address. */
 public final class HostResolver {
@@ -20,7 +20,8 @@ public final class HostResolver {
 
     private final IoLoop loop;
     /** Name resolution blocks. Threads are created on demand, so that one slow name delays no other. */
-    private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver").daemon().factory());
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("resolver").daemon().factory());
 
     HostResolver(IoLoop loop) {
         this.loop = loop;
@@ -41,7 +42,8 @@ public final class HostResolver {
      * holds, it repeats the lookup, and runs {@code onMoved} once the name no longer has that address: an attempt to reach a
      * machine that is off would otherwise last until its timeout. All three run on the state thread.
      */
-    void resolveEndpoint(Endpoint endpoint, Consumer<InetSocketAddress> onResolved, BooleanSupplier isConnecting, Runnable onMoved) {
+    void resolveEndpoint(
+            Endpoint endpoint, Consumer<InetSocketAddress> onResolved, BooleanSupplier isConnecting, Runnable onMoved) {
         if (NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host())) {
             loop.execute(() -> onResolved.accept(new InetSocketAddress(endpoint.host(), endpoint.port())));
             return;

@@ -84,10 +84,10 @@ final class PeerChannel implements PeerConnection {
     }
 
     boolean isConnecting() {
- return !established && !closed;
-}
+        return !established && !closed;
+    }
 
-boolean isClosed() {
+    boolean isClosed() {
         return closed;
     }
 

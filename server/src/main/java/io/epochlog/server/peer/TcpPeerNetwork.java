@@ -16,15 +16,12 @@ import io.epochlog.server.security.PeerTls;
 import io.epochlog.server.security.TlsContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.util.NetUtil;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +56,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
         this.connectTimeoutMs = connectTimeoutMs;
         this.maxAcceptedCount = maxAcceptedCount;
         this.tls = tls;
- resolver = new HostResolver(loop);
+        resolver = new HostResolver(loop);
     }
 
     /** Binds the peer port and returns its number. Blocks, so the caller is not the state thread. */
@@ -80,7 +77,11 @@ public final class TcpPeerNetwork implements PeerNetwork {
                 loop, log, versions, connectTimeoutMs, (peer, answer) -> handleAnswer(peer, offer, answer));
         connection.setRemoteNodeId(nodeId);
         connection.setListener(listener);
-        resolver.resolveEndpoint(endpoint, address -> connectSocket(connection, address, offer), connection::isConnecting, () -> connection.abort(CloseReason.CLOSED));
+        resolver.resolveEndpoint(
+                endpoint,
+                address -> connectSocket(connection, address, offer),
+                connection::isConnecting,
+                () -> connection.abort(CloseReason.CLOSED));
         return connection;
     }
 

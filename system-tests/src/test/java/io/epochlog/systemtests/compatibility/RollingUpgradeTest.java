@@ -96,7 +96,8 @@ class RollingUpgradeTest {
             load.assertFailover("refused rollback of a controller", () -> {
                 program.selectRelease(Release.PREVIOUS);
                 assertThatThrownBy(() -> restartNode(1000))
-                        .hasMessageContainingAll("controller 1000 exited during its start", "formatVersion=2");
+                        .hasMessageContainingAll(
+                                "controller 1000 exited during its start", "raft/log has formatVersion=2");
                 program.selectRelease(Release.CURRENT);
                 restartNode(1000);
             });

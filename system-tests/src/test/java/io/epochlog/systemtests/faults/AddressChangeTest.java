@@ -1,24 +1,25 @@
 package io.epochlog.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
+
 import io.epochlog.launcher.ClusterDirectory;
-import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.launcher.ClusterSpec;
-import java.time.Duration;
 import io.epochlog.launcher.EpochlogProgram;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeProgram;
 import io.epochlog.launcher.NodeSpec;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A controller that the others know by name, through a hosts file of this test, restarts at another loopback address. */
@@ -43,7 +44,8 @@ class AddressChangeTest {
         cluster.killNode(MOVED_ID);
         try (ServerSocket silentListener = new ServerSocket()) {
             if (oldAddressSilent) {
-                silentListener.bind(new InetSocketAddress(OLD_ADDRESS, cluster.getNode(MOVED_ID).peerPort()));
+                silentListener.bind(new InetSocketAddress(
+                        OLD_ADDRESS, cluster.getNode(MOVED_ID).peerPort()));
             }
             replaceInConfig(MOVED_ID, "listen.host=" + OLD_ADDRESS, "listen.host=" + NEW_ADDRESS);
             cluster.startNode(MOVED_ID);

@@ -27,7 +27,9 @@ class ControllerGrowthTest {
     void namesDeadControllerThatTwoOthersWaitFor() {
         fixture.allowStoppedNodes();
         restartAllExcept(Set.of(DEAD_CONTROLLER_ID));
-        assertThat(control.runCommand("cluster", "health", "--wait", "3s").assertExitCode(1).output())
+        assertThat(control.runCommand("cluster", "health", "--wait", "3s")
+                        .assertExitCode(1)
+                        .output())
                 .contains("waits for controller 1000 at", "connection refused", "controller.lost.voters=1000");
 
         fixture.getCluster().wipeDisk(DEAD_CONTROLLER_ID);
@@ -43,7 +45,10 @@ class ControllerGrowthTest {
                             "cluster",
                             "add-controllers",
                             "--controllers",
-                            "1@127.0.0.1:%d,2@127.0.0.1:%d".formatted(cluster.getNode(1).peerPort(), cluster.getNode(2).peerPort()))
+                            "1@127.0.0.1:%d,2@127.0.0.1:%d"
+                                    .formatted(
+                                            cluster.getNode(1).peerPort(),
+                                            cluster.getNode(2).peerPort()))
                     .assertFailure("nodeId=1 belongs to a broker");
             load.assertFailover(
                     "add-controllers",
