@@ -25,3 +25,12 @@ successor took 39 partitions instead of 10. We expected more peers to rebuild a 
 
 Ties between followers are broken at random; a fixed order would repeat the same triples. The ring is computed from the
 current brokers, so after the cluster grows, old and new partitions can have different neighbors.
+
+## Four consecutive partitions per leader
+
+Only the preferred leader is common to a block; followers are still chosen per partition, which keeps the counts above. A block of a
+rebalance therefore brings its receiver up to eight new peers. Doubling 30 brokers that way reached the peer limit after 10 of the
+30 new ones, so the planner falls back to single partitions when blocks leave more than 10% of imbalance. Intact blocks after a
+rebalance (`RebalancePlannerTest`): at least 98% up to 12 brokers, 93% from 30 to 36, and 87% from 90 to 93. We had aimed at 98% for all.
+
+With 27 consumers for 111 partitions, as in three of the main job's twelve topics, `range` does not align with the blocks.

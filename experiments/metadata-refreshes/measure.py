@@ -130,6 +130,8 @@ try:
     measure_event("SIGTERM", 6, lambda: run_cluster_command("stop-node", "--node-id=0"))
     measure_event("return", 20, lambda: run_cluster_command("start-node", "--node-id=0"))
     measure_event("kill -9", 7, lambda: kill_broker(0))
+    measure_event("two more", 8, lambda: [kill_broker(index) for index in (1, 2)])
+    measure_event("leaderless", 9, lambda: None)
 finally:
     if java_clients:
         java_clients.kill()
