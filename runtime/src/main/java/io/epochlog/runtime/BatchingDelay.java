@@ -30,7 +30,7 @@ public final class BatchingDelay {
 
     /** Returns how long after its arrival a Produce request may wait for others to share a socket write. */
     public long getAcknowledgementDelayMs() {
-        return getFetchDelayMs() / 2;
+        return getFetchDelayMs() * 3 / 4;
     }
 
     /** Returns the period of WAL writes and of sends to followers. With 0, they start at once. */

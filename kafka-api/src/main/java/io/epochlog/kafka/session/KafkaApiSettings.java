@@ -44,7 +44,7 @@ public record KafkaApiSettings(
             64 * MIB,
             8 * MIB,
             16 * MIB,
-            50,
+            60,
             5_000,
             Map.of(),
             50_000,

@@ -198,7 +198,7 @@ public final class Catalog {
                 "fetch.max.pacing.ms",
                 "maxFetchPacingMs",
                 createRange("milliseconds", 0, 1000),
-                "How long a busy broker may hold a record, from its arrival, to send it with others. Produce responses wait at most half as long. 0 answers at once.");
+                "How long a busy broker may hold a record, from its arrival, to send it with others. Produce responses wait at most three quarters as long. 0 answers at once.");
     }
 
     private static void defineStorageSettings() {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /** Drives a broker's {@link BatchingDelay} with the CPU time of its busiest loop. Confined to the state thread. */
 public final class UtilizationSampler {
     /** Leaves a loop enough time to absorb a burst. */
-    private static final double MAX_LOOP_UTILIZATION = 0.65;
+    private static final double MAX_LOOP_UTILIZATION = 0.8;
 
     /** Below this, a delay saves too little to be worth its latency, whatever a scrub or the JIT compiler uses. */
     private static final double MIN_LOOP_UTILIZATION = 0.4;
