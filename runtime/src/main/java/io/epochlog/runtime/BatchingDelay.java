@@ -28,6 +28,15 @@ public final class BatchingDelay {
         return delayNanos / 1_000_000;
     }
 
+    /**
+     * Returns how long a record may still wait after a commit that took {@code commitLatencyMs}. On a congested network
+     * commits are slow, and must not cancel the whole delay.
+     */
+    public long computeRemainingFetchDelayMs(long commitLatencyMs) {
+        long delayMs = getFetchDelayMs();
+        return Math.max(delayMs - commitLatencyMs, networkCongested ? delayMs / 2 : 0);
+    }
+
     /** Returns how long after its arrival a Produce request may wait for others to share a socket write. */
     public long getAcknowledgementDelayMs() {
         return getFetchDelayMs() * 3 / 4;

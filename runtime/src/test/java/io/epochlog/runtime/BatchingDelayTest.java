@@ -31,6 +31,14 @@ class BatchingDelayTest {
     }
 
     @Test
+    void slowCommitUsesUpTheDelayUnlessNetworkIsCongested() {
+        assertThat(delay.computeRemainingFetchDelayMs(8)).isEqualTo(40);
+        assertThat(delay.computeRemainingFetchDelayMs(100)).isZero();
+        delay.setNetworkCongested(true);
+        assertThat(delay.computeRemainingFetchDelayMs(100)).isEqualTo(24);
+    }
+
+    @Test
     void doesNotShrinkWhileNetworkIsCongested() {
         delay.setNetworkCongested(true);
         delay.addExcessCpuNanos(-SECOND_NANOS);

@@ -71,9 +71,7 @@ final class LongPoll {
     /** Takes constant time, and is also called between requests. */
     void handleCommit(FetchCursor cursor, PartitionLeader leader) {
         if (dueMs == NO_COMMIT) {
-            // Slow commits, as on a congested network, must not cancel the whole delay.
-            long delayMs = delay.getFetchDelayMs();
-            dueMs = timers.getNowMs() + delayMs - Math.min(leader.getCommitLatencyMs(), delayMs / 2);
+            dueMs = timers.getNowMs() + delay.computeRemainingFetchDelayMs(leader.getCommitLatencyMs());
         }
         if (waiting && readableBytes < minBytes) {
             readableBytes -= cursor.getCountedBytes();

@@ -95,6 +95,7 @@ final class ClientSocket implements SocketIo.Listener {
         if (!authenticated) {
             updateAuthentication();
         }
+        loop.recordClientRead(input.remaining());
         long nowNanos = loop.getMonotonicNanos();
         boolean progressed = !framer.hasIncompleteRequest();
         boolean announced = framer.getAnnouncedBytes() > 0;

@@ -9,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,18 @@ public final class IoLoop extends ThreadLoop {
     private static final long NO_WAIT_LIMIT = 0;
     private static final long NOT_STARTED = -1;
 
+    /** A read of this size costs more for its bytes than for its system call. */
+    private static final int LARGE_READ_BYTES = 8 * 1024;
+
     private final NettyLoop nettyLoop;
     private final Transport transport;
     private final Thread thread;
     private BatchingDelay batchingDelay = new BatchingDelay();
     private long socketPhaseStartNanos = NOT_STARTED;
     private boolean bulkTransfer;
+
+    /** Only this loop writes it. */
+    private final AtomicLong readSurplusBytes = new AtomicLong();
 
     private IoLoop(String threadName, Transport transport, NettyLoop nettyLoop, Consumer<Throwable> failureHandler) {
         super(nettyLoop, failureHandler);
@@ -73,6 +80,16 @@ public final class IoLoop extends ThreadLoop {
             socketPhaseStartNanos = nowNanos;
         }
         return nowNanos - socketPhaseStartNanos < SOCKET_BUDGET_NANOS;
+    }
+
+    /** Counts a read from a client. Call on this loop. */
+    public void recordClientRead(int sizeBytes) {
+        readSurplusBytes.lazySet(readSurplusBytes.getPlain() + sizeBytes - LARGE_READ_BYTES);
+    }
+
+    /** Returns a sum that grows while reads from clients are large on average. Any thread may call this. */
+    long getReadSurplusBytes() {
+        return readSurplusBytes.get();
     }
 
     /** Skips the next poll interval, which would limit the throughput of a large transfer. Call on this loop. */

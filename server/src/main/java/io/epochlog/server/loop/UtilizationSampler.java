@@ -29,6 +29,7 @@ public final class UtilizationSampler {
     private final int coreCount = system.getAvailableProcessors();
     private long processTimeNanos = system.getProcessCpuTime();
     private long sampleNanos;
+    private long readSurplusBytes;
 
     /** The cores that all threads except the busiest loop use. */
     private double otherUtilization;
@@ -64,7 +65,11 @@ public final class UtilizationSampler {
                 * (Math.min(coreCount, (double) (processUsedNanos - maxUsedNanos) / elapsedNanos) - otherUtilization);
         double targetUtilization = Math.clamp(
                 PROCESS_UTILIZATION * coreCount - otherUtilization, MIN_LOOP_UTILIZATION, MAX_LOOP_UTILIZATION);
-        delay.addExcessCpuNanos(maxUsedNanos - (long) (targetUtilization * elapsedNanos));
+        // With large requests there are few system calls to save, and a delay only limits the producers' throughput.
+        long previousSurplusBytes = readSurplusBytes;
+        readSurplusBytes = loops.stream().mapToLong(IoLoop::getReadSurplusBytes).sum();
+        long reducibleNanos = readSurplusBytes > previousSurplusBytes ? 0 : maxUsedNanos;
+        delay.addExcessCpuNanos(reducibleNanos - (long) (targetUtilization * elapsedNanos));
         sampleNanos = nowNanos;
     }
 }
