@@ -2,6 +2,7 @@ package io.epochlog.controller;
 
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
@@ -45,6 +46,7 @@ final class ActiveController {
     private final Reassignments reassignments;
     private final ProposalHandler proposals;
     private final TopicOperations topics;
+    private final TopicIdRetirement topicIdRetirement;
     private final LeaderBalancer balancer;
     private final FeatureUpgrade upgrade;
     private final BarrierTracker barriers;
@@ -78,8 +80,11 @@ final class ActiveController {
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
         recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
 
-        proposals = new ProposalHandler(metrics, elections, recoveries, reassignments, detector);
-        topics = new TopicOperations(this::createPlacer, elections);
+        proposals = new ProposalHandler(
+                metrics, settings.limits().lineageEpochCount(), elections, recoveries, reassignments, detector);
+        topics = new TopicOperations(settings.limits(), this::createPlacer, elections);
+        topicIdRetirement =
+                new TopicIdRetirement(detector::getObservedMs, settings.limits().topicIdLifetimeMs());
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
@@ -87,7 +92,10 @@ final class ActiveController {
         slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs);
         slowBrokerTrigger = queue.createTrigger(slowBrokers::runRound);
         barrierTrigger = queue.createTrigger(barriers::runRound);
-        maintenanceTrigger = queue.createTrigger(membership::runMaintenance);
+        maintenanceTrigger = queue.createTrigger(batch -> {
+            membership.runMaintenance(batch);
+            topicIdRetirement.runRound(batch);
+        });
         balanceTrigger = queue.createTrigger(balancer::runRound);
         reassignmentTrigger = queue.createTrigger(reassignments::runRound);
         drainTrigger = queue.createTrigger(new BrokerDrainer(elections, detector::getObservedMs)::runRound);
@@ -207,7 +215,10 @@ final class ActiveController {
         ControllerReply reply = new ControllerReply.Success();
         switch (request) {
             case ControllerRequest.RefreshMetadata _ -> {}
-            case ControllerRequest.CreateTopic create -> reply = topics.createTopic(batch, create);
+            case ControllerRequest.CreateTopic create -> {
+                reply = topics.createTopic(batch, create);
+                topicIdRetirement.recordCreation(batch.getImage(), create.topicId());
+            }
             case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(batch, delete.topicId());
             case ControllerRequest.AddPartitions add -> topics.addPartitions(batch, add);
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(batch, alter);
@@ -257,8 +268,11 @@ final class ActiveController {
 
     private static ControllerReply getLineage(WriteBatch batch, ControllerRequest.GetLineage request) {
         RequestException.requirePartition(batch.getImage(), request.partitionId());
-        return new ControllerReply.Lineage(
-                batch.getState().getLineage(request.partitionId()).listAncestry(request.epoch(), MAX_LINEAGE_ENTRIES));
+        EpochLineage lineage = batch.getState().getLineage(request.partitionId());
+        EpochLineage.PrunedRange pruned = lineage.findPrunedRange();
+        return pruned != null && pruned.containsEpoch(request.epoch())
+                ? new ControllerReply.PrunedLineage(pruned.pinnedEpoch())
+                : new ControllerReply.Lineage(lineage.listAncestry(request.epoch(), MAX_LINEAGE_ENTRIES));
     }
 
     private static void restoreLineages(WriteBatch batch, ControllerRequest.RestoreLineages request) {

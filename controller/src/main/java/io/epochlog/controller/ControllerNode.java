@@ -121,9 +121,7 @@ public final class ControllerNode {
                 "The index of the committed image.",
                 () -> getImage().getIndex());
         metrics.registerGauge(
-                "controller_lineage_bytes",
-                "Size of the epochs of all partitions, which are never pruned.",
-                () -> state.getLineageBytes());
+                "controller_lineage_bytes", "Size of the lineages of all partitions.", () -> state.getLineageBytes());
         metrics.registerGauge(
                 "controller_live_brokers",
                 "Live brokers.",

@@ -18,7 +18,8 @@ public record ControllerSettings(
         long walPositionIntervalMs,
         int peerLimit,
         int batchRecordLimit,
-        int initialFeatureVersion) {
+        int initialFeatureVersion,
+        StateLimits limits) {
     public static final ControllerSettings DEFAULTS = new ControllerSettings(
             new FailureDetection(50, 1_000, 1_500, 1_500, 200),
             new LeaderBalance(250, 5_000, 160),
@@ -27,7 +28,8 @@ public record ControllerSettings(
             1_000,
             16,
             5_000,
-            FeatureVersion.LATEST);
+            FeatureVersion.LATEST,
+            new StateLimits(64, 120_000, 100_000, 1_000_000, 20_000));
 
     public ControllerSettings {
         if (peerLimit < 4) {
@@ -44,7 +46,8 @@ public record ControllerSettings(
                 walPositionIntervalMs,
                 peerLimit,
                 batchRecordLimit,
-                initialFeatureVersion);
+                initialFeatureVersion,
+                limits);
     }
 
     public ControllerSettings withInitialFeatureVersion(int value) {
@@ -56,6 +59,20 @@ public record ControllerSettings(
                 walPositionIntervalMs,
                 peerLimit,
                 batchRecordLimit,
+                value,
+                limits);
+    }
+
+    public ControllerSettings withLimits(StateLimits value) {
+        return new ControllerSettings(
+                failureDetection,
+                leaderBalance,
+                distribution,
+                recoveryWaitMs,
+                walPositionIntervalMs,
+                peerLimit,
+                batchRecordLimit,
+                initialFeatureVersion,
                 value);
     }
 
@@ -68,7 +85,8 @@ public record ControllerSettings(
                 walPositionIntervalMs,
                 peerLimit,
                 batchRecordLimit,
-                initialFeatureVersion);
+                initialFeatureVersion,
+                limits);
     }
 
     /**
@@ -95,4 +113,17 @@ public record ControllerSettings(
      * @param directPushLimit up to this many brokers, the active controller sends each delta to all of them
      */
     public record Distribution(int snapshotChunkRecords, int retainedDeltaBytes, int directPushLimit) {}
+
+    /**
+     * R15: bounds of the replicated state.
+     *
+     * @param lineageEpochCount the newest epochs of each partition that pruning keeps
+     * @param topicIdLifetimeMs the least time for which a topic ID that a broker has generated can be used to create a topic
+     */
+    public record StateLimits(
+            int lineageEpochCount,
+            long topicIdLifetimeMs,
+            int maxTopicCount,
+            int maxPartitionCount,
+            int maxReplicasPerBroker) {}
 }

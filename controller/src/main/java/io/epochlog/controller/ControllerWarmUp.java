@@ -55,7 +55,8 @@ public final class ControllerWarmUp {
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
         RecoveryElections recoveries =
                 new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
-        proposals = new ProposalHandler(metrics, elections, recoveries, reassignments, detector);
+        proposals = new ProposalHandler(
+                metrics, settings.limits().lineageEpochCount(), elections, recoveries, reassignments, detector);
     }
 
     /** Uses about a second of CPU time on a background thread. */
@@ -95,6 +96,7 @@ public final class ControllerWarmUp {
 
     private void createTopics() {
         TopicOperations topics = new TopicOperations(
+                ControllerSettings.DEFAULTS.limits(),
                 current -> new ReplicaPlacer(current, ControllerSettings.DEFAULTS.peerLimit(), new SplittableRandom(1)),
                 elections);
         for (int index = 0; index < TOPIC_COUNT; index++) {

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.MetadataImage;
@@ -7,6 +8,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +24,18 @@ final class ProposalHandler {
     private final Reassignments reassignments;
     private final ControllerMetrics metrics;
     private final IsrChangeLog isrChanges = new IsrChangeLog();
+    private final int lineageEpochCount;
     private final Map<PartitionId, DeferredStart> deferredStarts = new LinkedHashMap<>();
 
     ProposalHandler(
             ControllerMetrics metrics,
+            int lineageEpochCount,
             LeaderElections elections,
             RecoveryElections recoveries,
             Reassignments reassignments,
             FailureDetector detector) {
         this.metrics = metrics;
+        this.lineageEpochCount = lineageEpochCount;
         this.elections = elections;
         this.recoveries = recoveries;
         this.reassignments = reassignments;
@@ -181,6 +186,11 @@ final class ProposalHandler {
                                 partition, isr, start, batch.getState().getLineage(partitionId)));
         if (!isr.equals(partition.isr())) {
             batch.addCommitCallback(() -> isrChanges.recordChange(partition, isr));
+        }
+        if (start != null
+                && batch.getImage().getFeatureVersion() >= FeatureVersion.V2
+                && batch.getState().getLineage(partitionId).isPruningDue(lineageEpochCount)) {
+            batch.addRecord(new ControllerRecord.PruneLineage(partitionId, lineageEpochCount));
         }
         reassignments.reviewReassignment(batch, partitionId);
         elections.reconcilePartition(batch, partitionId);

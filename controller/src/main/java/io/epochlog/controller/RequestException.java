@@ -49,4 +49,11 @@ final class RequestException extends RuntimeException {
     ControllerReply getReply() {
         return new ControllerReply.Failure(error, String.valueOf(getMessage()));
     }
+
+    static void requireWithinLimit(String name, int count, int limit) {
+        if (count > limit) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST, name + "=" + count + " would exceed the limit of " + limit);
+        }
+    }
 }

@@ -3,7 +3,6 @@ package io.epochlog.controller;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.ScramVerifier;
-import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +24,8 @@ final class SecurityOperations {
                         request.present() ? new MetadataRecord.PutAcl(acl) : new MetadataRecord.RemoveAcl(acl));
             }
         }
-        requireWithinLimit("aclCount", batch.getImage().getSecurity().getAclCount(), MAX_ACL_COUNT);
+        RequestException.requireWithinLimit(
+                "aclCount", batch.getImage().getSecurity().getAclCount(), MAX_ACL_COUNT);
     }
 
     static void alterUser(WriteBatch batch, ControllerRequest.AlterUser request) {
@@ -34,14 +34,7 @@ final class SecurityOperations {
         request.removedMechanisms().forEach(verifiers::remove);
         verifiers.putAll(request.verifiers());
         batch.changeImage(new MetadataRecord.PutUser(request.userName(), verifiers));
-        requireWithinLimit(
+        RequestException.requireWithinLimit(
                 "userCount", batch.getImage().getSecurity().getUserNames().size(), MAX_USER_COUNT);
-    }
-
-    private static void requireWithinLimit(String name, int count, int limit) {
-        if (count > limit) {
-            throw new RequestException(
-                    ControllerError.INVALID_REQUEST, name + "=" + count + " would exceed the limit of " + limit);
-        }
     }
 }

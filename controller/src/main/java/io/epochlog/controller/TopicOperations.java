@@ -14,6 +14,8 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -27,8 +29,13 @@ final class TopicOperations {
 
     private final Function<ControllerState, ReplicaPlacer> placerFactory;
     private final LeaderElections elections;
+    private final ControllerSettings.StateLimits limits;
 
-    TopicOperations(Function<ControllerState, ReplicaPlacer> placerFactory, LeaderElections elections) {
+    TopicOperations(
+            ControllerSettings.StateLimits limits,
+            Function<ControllerState, ReplicaPlacer> placerFactory,
+            LeaderElections elections) {
+        this.limits = limits;
         this.placerFactory = placerFactory;
         this.elections = elections;
     }
@@ -47,8 +54,10 @@ final class TopicOperations {
         }
         if (image.isTopicDeleted(request.topicId()) || image.findTopic(request.topicId()) != null) {
             throw new RequestException(
-                    ControllerError.INVALID_REQUEST, "topicId=" + request.topicId() + " has been used before");
+                    ControllerError.INVALID_REQUEST,
+                    "topicId=" + request.topicId() + " has been used before, or has expired; repeat the request");
         }
+        RequestException.requireWithinLimit("topicCount", image.getTopics().size() + 1, limits.maxTopicCount());
         TopicConfig config =
                 TopicValidation.mergeSettings(request.name(), TopicConfig.DEFAULTS, request.settings(), List.of());
         List<List<Integer>> manual = request.assignments();
@@ -158,9 +167,12 @@ final class TopicOperations {
                     "partitionCount=" + count + " is outside 1 to " + MAX_PARTITIONS_PER_REQUEST
                             + ", the limit for one request");
         }
+        RequestException.requireWithinLimit(
+                "clusterPartitionCount", batch.getState().getPartitionCount() + count, limits.maxPartitionCount());
         batch.countInputs(count);
         if (manual.isEmpty()) {
-            return placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor);
+            return checkReplicaCounts(
+                    batch, placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor));
         }
         if (manual.size() != count) {
             throw new RequestException(
@@ -179,7 +191,23 @@ final class TopicOperations {
                                 + " brokers, at least two of them live");
             }
         }
-        return manual;
+        return checkReplicaCounts(batch, manual);
+    }
+
+    /** R15: each replica takes heap on its broker. Returns {@code assignments}. */
+    private List<List<Integer>> checkReplicaCounts(WriteBatch batch, List<List<Integer>> assignments) {
+        Map<Integer, Integer> addedCounts = new TreeMap<>();
+        assignments.forEach(replicas -> replicas.forEach(brokerId -> addedCounts.merge(brokerId, 1, Integer::sum)));
+        addedCounts.forEach((brokerId, addedCount) -> RequestException.requireWithinLimit(
+                "replicaCount[brokerId=" + brokerId + "]",
+                batch.getState()
+                                .getPartitionIndex()
+                                .getLoad(brokerId)
+                                .partitions()
+                                .size()
+                        + addedCount,
+                limits.maxReplicasPerBroker()));
+        return assignments;
     }
 
     /** R3: a new partition's ISR is its live replicas. */

@@ -154,6 +154,7 @@ class ReplicaPlacerTest {
     static List<List<Integer>> createTopics(WriteBatch batch, int topicCount, int partitionCount) {
         SplittableRandom random = new SplittableRandom(1);
         TopicOperations topics = new TopicOperations(
+                ControllerSettings.DEFAULTS.limits(),
                 state -> new ReplicaPlacer(state, 16, random),
                 new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false, _ -> false));
         for (int index = 0; index < topicCount; index++) {

@@ -17,6 +17,7 @@ import io.epochlog.testkit.InMemoryMetrics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,43 @@ class ScaleTest {
                 state.getPartitionIndex().getLoad(0).partitions().getLast();
         assertThat(restored.getLineage(partitionId).listAncestry(epochCount, Integer.MAX_VALUE))
                 .hasSize(epochCount);
+    }
+
+    /** {@code -Dcontroller.epochs=3650} is a year of ten elections a day. */
+    @Test
+    void prunedLineagesStopGrowing() {
+        int epochCount = Integer.getInteger("controller.epochs", 200);
+        int partitionCount = Integer.getInteger("controller.partitions", 400);
+        int keptCount = ControllerSettings.DEFAULTS.limits().lineageEpochCount();
+        WriteBatch setup = new WriteBatch(new ControllerState());
+        for (int brokerId = 0; brokerId < 90; brokerId++) {
+            ReplicaPlacerTest.addBroker(setup, brokerId, "rack" + brokerId % 3, "host" + brokerId, true);
+        }
+        ReplicaPlacerTest.createTopics(setup, partitionCount / 400, 400);
+        ControllerState state = setup.getState();
+        Set<PartitionId> partitionIds =
+                TestCluster.listPartitions(state.getImage()).keySet();
+        long maxLineageBytes = 0;
+        for (int epoch = 1; epoch <= epochCount; epoch++) {
+            startEpochs(state, epoch);
+            state.replayRecords(
+                    epoch,
+                    partitionIds.stream()
+                            .filter(partitionId -> state.getLineage(partitionId).isPruningDue(keptCount))
+                            .map(partitionId -> new ControllerRecord.PruneLineage(partitionId, keptCount))
+                            .toList());
+            maxLineageBytes = Math.max(maxLineageBytes, state.getLineageBytes());
+        }
+
+        ByteBuffer snapshot = state.encodeSnapshot();
+        System.out.println("maxLineageBytes=" + maxLineageBytes + " snapshotBytes=" + snapshot.remaining());
+        ControllerState restored = measureStep("restore snapshot", () -> ControllerState.restoreFrom(snapshot));
+        assertThat(maxLineageBytes).isLessThan(700L * partitionCount);
+        assertThat(partitionIds)
+                .allMatch(partitionId -> restored.getLineage(partitionId)
+                                .listAncestry(epochCount, keptCount)
+                                .size()
+                        == keptCount);
     }
 
     /** Each epoch holds a million records. Returns the number of partitions. */

@@ -7,16 +7,18 @@ import java.util.Objects;
 import java.util.RandomAccess;
 
 /**
- * The records of a whole image: {@code leadingRecords}, then each topic followed by its partitions. A partition's record
+ * The records of a whole image: {@code leadingRecords}, each topic followed by its partitions, and {@code trailingRecords}. A partition's record
  * is created on access, so that a snapshot never exists as objects all at once. Immutable and thread-safe.
  */
 final class ImageRecordList extends AbstractList<MetadataRecord> implements RandomAccess {
     private final List<MetadataRecord> leadingRecords;
     private final List<Topic> topics;
-    /** The index of each topic's PutTopic record, followed by the size of this list. */
+    private final List<MetadataRecord> trailingRecords;
+    /** The index of each topic's PutTopic record, followed by that of the first trailing record. */
     private final int[] startIndexes;
 
-    ImageRecordList(List<MetadataRecord> leadingRecords, List<Topic> topics) {
+    ImageRecordList(List<MetadataRecord> leadingRecords, List<Topic> topics, List<MetadataRecord> trailingRecords) {
+        this.trailingRecords = trailingRecords;
         this.leadingRecords = leadingRecords;
         this.topics = topics;
         startIndexes = new int[topics.size() + 1];
@@ -29,13 +31,16 @@ final class ImageRecordList extends AbstractList<MetadataRecord> implements Rand
 
     @Override
     public int size() {
-        return startIndexes[topics.size()];
+        return startIndexes[topics.size()] + trailingRecords.size();
     }
 
     @Override
     public MetadataRecord get(int index) {
         if (Objects.checkIndex(index, size()) < leadingRecords.size()) {
             return leadingRecords.get(index);
+        }
+        if (index >= startIndexes[topics.size()]) {
+            return trailingRecords.get(index - startIndexes[topics.size()]);
         }
         int searchResult = Arrays.binarySearch(startIndexes, index);
         if (searchResult >= 0) {

@@ -8,9 +8,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
-import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
 
 /**
  * The cluster's committed metadata at one index of the metadata log. Immutable and thread-safe. Images share structure,
@@ -24,7 +22,7 @@ public final class MetadataImage {
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
-            TreePSet.empty(),
+            DeletedTopics.EMPTY,
             SecurityImage.EMPTY,
             DEFAULT_REASSIGNMENT_THROTTLE,
             FeatureVersion.V1,
@@ -35,7 +33,7 @@ public final class MetadataImage {
     private final PSortedMap<Integer, BrokerState> brokers;
     private final PSortedMap<UUID, Topic> topics;
     private final PSortedMap<String, UUID> topicIdsByName;
-    private final PSortedSet<UUID> deletedTopicIds;
+    private final DeletedTopics deletedTopics;
     private final SecurityImage security;
     private final long reassignmentThrottle;
     private final int featureVersion;
@@ -47,7 +45,7 @@ public final class MetadataImage {
             PSortedMap<Integer, BrokerState> brokers,
             PSortedMap<UUID, Topic> topics,
             PSortedMap<String, UUID> topicIdsByName,
-            PSortedSet<UUID> deletedTopicIds,
+            DeletedTopics deletedTopics,
             SecurityImage security,
             long reassignmentThrottle,
             int featureVersion,
@@ -57,7 +55,7 @@ public final class MetadataImage {
         this.brokers = brokers;
         this.topics = topics;
         this.topicIdsByName = topicIdsByName;
-        this.deletedTopicIds = deletedTopicIds;
+        this.deletedTopics = deletedTopics;
         this.security = security;
         this.reassignmentThrottle = reassignmentThrottle;
         this.featureVersion = featureVersion;
@@ -138,8 +136,9 @@ public final class MetadataImage {
         return topicId == null ? null : topics.get(topicId);
     }
 
+    /** R12: returns true only on committed evidence, never for a topic that is newer than this image or from another history. */
     public boolean isTopicDeleted(UUID topicId) {
-        return deletedTopicIds.contains(topicId);
+        return !topics.containsKey(topicId) && deletedTopics.containsId(topicId);
     }
 
     public @Nullable PartitionState findPartition(PartitionId partitionId) {
@@ -157,7 +156,7 @@ public final class MetadataImage {
         PSortedMap<Integer, BrokerState> newBrokers = brokers;
         PSortedMap<UUID, Topic> newTopics = topics;
         PSortedMap<String, UUID> newTopicIds = topicIdsByName;
-        PSortedSet<UUID> newDeletedIds = deletedTopicIds;
+        DeletedTopics newDeletedTopics = deletedTopics;
         SecurityImage newSecurity = security;
         long newThrottle = reassignmentThrottle;
         int newFeatureVersion = featureVersion;
@@ -189,8 +188,9 @@ public final class MetadataImage {
                         newTopics = newTopics.minus(topicId);
                         newTopicIds = newTopicIds.minus(existing.name());
                     }
-                    newDeletedIds = newDeletedIds.plus(topicId);
+                    newDeletedTopics = newDeletedTopics.addId(topicId);
                 }
+                case MetadataRecord.RetireTopicIds range -> newDeletedTopics = newDeletedTopics.retireIds(range);
                 case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state) -> {
                     Topic topic = Objects.requireNonNull(newTopics.get(partitionId.topicId()));
                     newTopics = newTopics.plus(topic.id(), putPartition(topic, partitionId.index(), state));
@@ -203,7 +203,7 @@ public final class MetadataImage {
                 newBrokers,
                 newTopics,
                 newTopicIds,
-                newDeletedIds,
+                newDeletedTopics,
                 newSecurity,
                 newThrottle,
                 newFeatureVersion,
@@ -225,8 +225,10 @@ public final class MetadataImage {
         history.addRecords(records);
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         security.addRecords(records);
-        deletedTopicIds.forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
-        return new ImageRecordList(records, List.copyOf(topics.values()));
+        deletedTopics.tombstones().forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
+        // Retirements come last, so that an incomplete copy of these records never shows an existing topic as deleted
+        // (R12).
+        return new ImageRecordList(records, List.copyOf(topics.values()), deletedTopics.listRetirements());
     }
 
     private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {

@@ -20,7 +20,7 @@ public sealed interface MetadataRecord {
     @WireTag(4)
     record PutTopic(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
 
-    /** Deletes a topic. The image keeps the ID, as the explicit order to delete its data (R12). */
+    /** Deletes a topic. The image keeps the ID until it is retired, as the explicit order to delete its data (R12). */
     @WireTag(5)
     record RemoveTopic(UUID topicId) implements MetadataRecord {}
 
@@ -59,4 +59,12 @@ public sealed interface MetadataRecord {
     @WireTag(102)
     @Since(2)
     record SetBarriers(long lastBarrier, long stableBarrier) implements MetadataRecord {}
+
+    /**
+     * No topic will be created with an ID of {@code series} below {@code endIndex} (see {@link TopicIds}). This is the explicit
+     * order to delete the data of each such ID, once the image has no topic with it (R12).
+     */
+    @WireTag(210)
+    @Since(2)
+    record RetireTopicIds(long series, long endIndex) implements MetadataRecord {}
 }

@@ -44,6 +44,15 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return skipForward(position) > position && skipBackward(position) < position;
     }
 
+    /** Returns the offset from which forced elections removed the records of {@code epoch}, or {@code Long.MAX_VALUE}. */
+    public long findRemovalOffset(int epoch) {
+        return gaps.stream()
+                .filter(gap -> gap.epoch() > epoch)
+                .mapToLong(OffsetGap::startOffset)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Returns {@code endOffset - startOffset} without the offsets in gaps. */
     public long countRecords(long startOffset, long endOffset) {
         return countRecordsBelow(endOffset) - countRecordsBelow(startOffset);

@@ -7,6 +7,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 
@@ -63,12 +64,11 @@ final class DeletionValidator {
 
     /** The follower's log is a prefix of the leader's, so the snapshot's history must continue the follower's. */
     static void validateSnapshot(LogSnapshot snapshot, PartitionLog log, int leaderEpoch) {
-        var history = log.getEpochHistory().getEntries();
+
         if (!snapshot.isWellFormed()
                 || snapshot.history().isEmpty()
                 || snapshot.history().getLast().epoch() > leaderEpoch
-                || snapshot.history().size() < history.size()
-                || !snapshot.history().subList(0, history.size()).equals(history)) {
+                || !EpochHistory.isPrefix(log.getEpochHistory().getEntries(), snapshot.history())) {
             throw new MalformedDataException(
                     "a snapshot at offset=" + snapshot.offset() + " does not continue partition="
                             + log.getPartitionId() + " at position=" + log.getEndPosition() + " under leaderEpoch="

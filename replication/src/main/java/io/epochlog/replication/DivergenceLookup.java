@@ -23,6 +23,7 @@ final class DivergenceLookup {
     private int lostLineageEpoch;
 
     private LogPosition lostLineageResult = LogPosition.EMPTY;
+    private boolean forConsumer;
 
     /** {@code callback} gets the end of the common prefix, with epoch -1 if there is none, or null if no controller answers. */
     DivergenceLookup(ReplicationContext context, PartitionLog log, Consumer<@Nullable LogPosition> callback) {
@@ -33,7 +34,8 @@ final class DivergenceLookup {
 
     /** R16: after a recovery, the controller knows only the epochs that some broker's log has reported. */
     void startForConsumer(int epoch) {
-        PartitionState state = context.controller().getImage().findPartition(log.getPartitionId());
+        forConsumer = true;
+        PartitionState state = findState();
         lostLineageEpoch = state == null ? 0 : Math.min(state.lastForcedEpoch(), getFirstEpochOfGeneration());
         lostLineageResult = new LogPosition(epoch, log.getLogStartOffset());
         start(epoch);
@@ -51,6 +53,8 @@ final class DivergenceLookup {
         LogPosition epochEnd = findEpochEnd(epoch);
         if (epochEnd.epoch() == epoch) {
             callback.accept(epochEnd);
+        } else if (log.getEpochHistory().isEpochPruned(epoch)) {
+            handlePrunedHistory(epoch, Long.MAX_VALUE);
         } else {
             context.metrics().lineageLookups.increment();
             requestLineage(epoch);
@@ -62,6 +66,8 @@ final class DivergenceLookup {
                 .sendRequest(new ControllerRequest.GetLineage(log.getPartitionId(), epoch), 1_000, reply -> {
                     if (reply instanceof ControllerReply.Lineage(List<LineageEntry> entries)) {
                         searchLineage(epoch, entries);
+                    } else if (reply instanceof ControllerReply.PrunedLineage(int pinnedEpoch)) {
+                        handlePrunedLineage(epoch, pinnedEpoch);
                     } else {
                         callback.accept(null);
                     }
@@ -75,10 +81,14 @@ final class DivergenceLookup {
         }
         if (entries.isEmpty()) {
             // The epoch never started, so no record carries it: it only bounds the consumer's true epoch.
-            callback.accept(findEpochEnd(epoch));
+            completeWithEpochEnd(epoch);
             return;
         }
         for (LineageEntry entry : entries) {
+            if (log.getEpochHistory().isEpochPruned(entry.parentEpoch())) {
+                handlePrunedHistory(entry.parentEpoch(), entry.startOffset());
+                return;
+            }
             LogPosition parentEnd = findEpochEnd(entry.parentEpoch());
             if (parentEnd.epoch() == entry.parentEpoch()) {
                 callback.accept(new LogPosition(parentEnd.epoch(), Math.min(parentEnd.offset(), entry.startOffset())));
@@ -86,6 +96,68 @@ final class DivergenceLookup {
             }
         }
         requestLineage(entries.getLast().parentEpoch());
+    }
+
+    /**
+     * What a consumer read of {@code epoch} has either expired below the history's start, or was removed at a later gap. The lower
+     * of the two offsets is therefore below its position only if it has diverged, and is then exact. A log that leaves a lineage
+     * below its own history has no record in that lineage.
+     */
+    private void handlePrunedHistory(int epoch, long endOffset) {
+        context.metrics().prunedEpochLookups.increment();
+        PartitionState state = findState();
+        if (state == null) {
+            callback.accept(null);
+        } else if (forConsumer) {
+            long limitOffset = Math.min(
+                    log.getEpochHistory().getStartOffset(), state.getGaps().findRemovalOffset(epoch));
+            callback.accept(new LogPosition(epoch, Math.min(endOffset, limitOffset)));
+        } else {
+            callback.accept(LogPosition.EMPTY);
+        }
+    }
+
+    private void handlePrunedLineage(int epoch, int pinnedEpoch) {
+        context.metrics().prunedEpochLookups.increment();
+        PartitionState state = findState();
+        if (state == null) {
+            callback.accept(null);
+        } else if (epoch < lostLineageEpoch) {
+            callback.accept(lostLineageResult);
+        } else if (forConsumer) {
+            // Each leader that was forced since has truncated its log to the lineage, so the earlier epochs of this log
+            // are the
+            // consumer's too.
+            completeWithEpochEnd(epoch);
+        } else {
+            completeWithCommittedEnd(PrunedEpochs.findCommittedEnd(log, state), pinnedEpoch);
+        }
+    }
+
+    /** The history can have been pruned while the request to the controller was in flight. */
+    private void completeWithEpochEnd(int epoch) {
+        if (log.getEpochHistory().isEpochPruned(epoch)) {
+            handlePrunedHistory(epoch, Long.MAX_VALUE);
+        } else {
+            callback.accept(findEpochEnd(epoch));
+        }
+    }
+
+    /** An election that was forced before {@code pinnedEpoch} can have removed committed records without leaving a gap. */
+    private void completeWithCommittedEnd(LogPosition committedEnd, int pinnedEpoch) {
+        if (committedEnd.epoch() >= pinnedEpoch) {
+            callback.accept(committedEnd);
+        } else {
+            new DivergenceLookup(
+                            context,
+                            log,
+                            end -> callback.accept(end == null || end.compareTo(committedEnd) < 0 ? end : committedEnd))
+                    .start(pinnedEpoch);
+        }
+    }
+
+    private @Nullable PartitionState findState() {
+        return context.controller().getImage().findPartition(log.getPartitionId());
     }
 
     private LogPosition findEpochEnd(int epoch) {

@@ -183,7 +183,17 @@ final class Follower implements Role {
 
     private void installSnapshot(LogSnapshot snapshot) {
         context.metrics().snapshotInstalls.increment();
-        log.installSnapshot(snapshot, log.getLogEndOffset() > getLogStartLimit(), beginRewrite());
+        log.installSnapshot(snapshot, requiresQuarantine(snapshot), beginRewrite());
+    }
+
+    /** If the leader has pruned all epochs of this log, it is unknown which of its records an election removed (R9). */
+    private boolean requiresQuarantine(LogSnapshot snapshot) {
+        boolean pruned = log.getLogEndOffset() > 0
+                && log.getEpochHistory().getLastEpoch()
+                        < snapshot.history().getFirst().epoch();
+        context.metrics().prunedEpochLookups.add(pruned ? 1 : 0);
+        return log.getLogEndOffset() > getLogStartLimit()
+                || (pruned && state.requiresQuarantine(log.getEpochHistory().findEpochAt(log.getLogStartOffset())));
     }
 
     private Searching createSearch() {

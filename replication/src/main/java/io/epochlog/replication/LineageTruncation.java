@@ -104,11 +104,7 @@ final class LineageTruncation implements Role {
      */
     private LogSnapshot createEmptyLog(long offset) {
         return new LogSnapshot(
-                offset,
-                log.getEpochHistory().getEntries().stream()
-                        .filter(entry -> entry.startOffset() < offset)
-                        .toList(),
-                LogSnapshot.EMPTY.producerState());
+                offset, log.getEpochHistory().listEntriesBelow(offset), LogSnapshot.EMPTY.producerState());
     }
 
     /** Otherwise a power loss could restore the removed tail after the controller has recorded a start below it. */

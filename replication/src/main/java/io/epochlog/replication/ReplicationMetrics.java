@@ -11,6 +11,8 @@ final class ReplicationMetrics {
     final Metrics.Counter lookupRequests;
     final Metrics.Counter lookupPartitions;
     final Metrics.Counter lineageLookups;
+    final Metrics.Counter prunedEpochs;
+    final Metrics.Counter prunedEpochLookups;
     final Metrics.Counter truncations;
     final Metrics.Counter multiRoundTruncations;
     final Metrics.Counter committedTruncations;
@@ -28,6 +30,10 @@ final class ReplicationMetrics {
         lookupRequests = metrics.createCounter("epoch_lookup_requests_total", "Fetches received with epoch lookups.");
         lookupPartitions = metrics.createCounter("epoch_lookups_total", "Partitions in the epoch lookups received.");
         lineageLookups = metrics.createCounter("lineage_lookups_total", "Consumer epochs looked up at the controller.");
+        prunedEpochs = metrics.createCounter(
+                "pruned_epochs_total", "Epochs below the log start that were removed from histories.");
+        prunedEpochLookups = metrics.createCounter(
+                "pruned_epoch_lookups_total", "Lookups of an epoch that a history or a lineage had pruned.");
         truncations = metrics.createCounter("truncations_total", "Truncations of a follower's log.");
         multiRoundTruncations = metrics.createCounter(
                 "multi_round_truncations_total", "Truncations that needed the ends of several epochs.");

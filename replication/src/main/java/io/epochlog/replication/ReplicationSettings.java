@@ -9,6 +9,7 @@ package io.epochlog.replication;
  * @param catchUpWindowBytes the same for replicas that are catching up
  * @param maxReadBytes bytes read from one partition at a time
  * @param lookupEpochCount epochs that one truncation lookup carries
+ * @param expiredEpochCount epochs below the log start that a history keeps
  */
 public record ReplicationSettings(
         long sendIntervalNanos,
@@ -17,9 +18,10 @@ public record ReplicationSettings(
         int catchUpWindowBytes,
         int maxReadBytes,
         int lookupEpochCount,
-        long retentionIntervalMs) {
+        long retentionIntervalMs,
+        int expiredEpochCount) {
     public static final ReplicationSettings DEFAULTS =
-            new ReplicationSettings(4_000_000, 1_000, 8 << 20, 4 << 20, 1 << 20, 8, 1_000);
+            new ReplicationSettings(4_000_000, 1_000, 8 << 20, 4 << 20, 1 << 20, 8, 1_000, 64);
 
     /** Period of all timeout checks. */
     static final long TICK_INTERVAL_MS = 100;

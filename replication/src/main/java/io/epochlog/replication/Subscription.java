@@ -58,6 +58,10 @@ final class Subscription {
     /** Returns whether a log that ends at {@code position} is a prefix of {@code log}. */
     static boolean isPrefix(LogPosition position, PartitionLog log) {
         EpochHistory history = log.getEpochHistory();
+        if (position.equals(LogPosition.EMPTY) || history.isEpochPruned(position.epoch())) {
+            // A pruned history starts below the log start, so a snapshot replaces that log.
+            return position.offset() >= 0 && position.offset() <= history.getStartOffset();
+        }
         LogPosition epochEnd = history.findEpochEnd(position.epoch(), log.getLogEndOffset());
         return epochEnd.epoch() == position.epoch()
                 && position.offset() <= epochEnd.offset()

@@ -17,6 +17,7 @@ final class TruncationSearch {
     private final int lookupEpochCount;
     private LogPosition cursor;
     private int roundCount;
+
     private boolean complete;
 
     TruncationSearch(EpochHistory history, long logEndOffset, int lookupEpochCount) {
@@ -65,9 +66,18 @@ final class TruncationSearch {
 
     private void applyRound(LogPosition leaderEnd) {
         roundCount++;
+        if (leaderEnd.epoch() < 0 && leaderEnd.offset() > 0) {
+            // The leader has pruned its history below this offset. It has later epochs from there on, and a snapshot
+            // will replace
+            // the rest.
+            long offset = Math.min(cursor.offset(), leaderEnd.offset());
+            moveCursor(new LogPosition(Math.min(cursor.epoch(), history.findEpochAt(offset)), offset));
+            complete = true;
+            return;
+        }
         if (leaderEnd.epoch() < cursor.epoch()) {
             // The leader's offset belongs to other records here, and may even fall inside a batch.
-            cursor = history.findEpochEnd(leaderEnd.epoch(), logEndOffset);
+            moveCursor(history.findEpochEnd(leaderEnd.epoch(), logEndOffset));
             return;
         }
         long epochStartOffset =
@@ -78,5 +88,9 @@ final class TruncationSearch {
         }
         cursor = new LogPosition(cursor.epoch(), Math.min(cursor.offset(), leaderEnd.offset()));
         complete = true;
+    }
+
+    private void moveCursor(LogPosition position) {
+        cursor = position.epoch() < 0 ? LogPosition.EMPTY : position;
     }
 }

@@ -23,6 +23,8 @@ public final class Campaign {
             "duplicate_batches_total",
             "fenced_leaders_total",
             "lineage_lookups_total",
+            "pruned_epochs_total",
+            "pruned_epoch_lookups_total",
             "controller_recovery_elections_total",
             "controller_forced_elections_total",
             "controller_disk_losses_total",

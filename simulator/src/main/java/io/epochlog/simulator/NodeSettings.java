@@ -73,9 +73,11 @@ public record NodeSettings(
                 random.nextInt(500, 8_000),
                 random.nextInt(100, 8_000),
                 random.nextBoolean() ? defaults.lookupEpochCount() : 1,
-                random.nextInt(100, 1_000));
+                random.nextInt(100, 1_000),
+                1);
         ControllerSettings controller = ControllerSettings.DEFAULTS
                 .withInitialFeatureVersion(variant.initialFeatureVersion())
+                .withLimits(new ControllerSettings.StateLimits(1 << random.nextInt(5), 1_000, 100, 1_000, 1_000))
                 .withLeaderBalance(new ControllerSettings.LeaderBalance(250, random.nextInt(200, 5_000), 16))
                 .withDistribution(new ControllerSettings.Distribution(
                         random.nextInt(1, 20), random.nextBoolean() ? 500 : 1 << 20, random.nextInt(3) == 0 ? 1 : 32));

@@ -4,6 +4,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicIds;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.ReplicaChecker;
@@ -11,7 +12,6 @@ import io.epochlog.simulator.client.SimulatedClient;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -114,7 +114,7 @@ final class OperatorActions {
             sendRequest(new ControllerRequest.DeleteTopic(previous.id()));
         }
         sendRequest(new ControllerRequest.CreateTopic(
-                new UUID(random.nextLong(), random.nextLong()), SECOND_TOPIC_NAME, 1, 3, List.of(), Map.of(), false));
+                TopicIds.generateId(cluster.getImage(), random), SECOND_TOPIC_NAME, 1, 3, List.of(), Map.of(), false));
     }
 
     private void sendRequest(ControllerRequest request) {

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** F3: makes an epoch history agree with the epochs in the batch headers, which are authoritative. */
 final class HistoryRepair {
+    /** From feature version 2, a log records only this many changes of the epoch in its batch headers: the newest. */
+    static final int MAX_BATCH_EPOCH_COUNT = 16;
+
     private HistoryRepair() {}
 
     /**
@@ -12,21 +15,22 @@ final class HistoryRepair {
      * where they fit between the batches.
      */
     static List<EpochEntry> reconcileHistory(List<EpochEntry> history, StoredLog log) {
-        List<EpochEntry> result = new ArrayList<>();
-        long startOffset = log.start().offset();
         List<EpochEntry> runs = log.batchEpochs();
+        long startOffset = runs.isEmpty() ? log.getEndOffset() : runs.getFirst().startOffset();
         int firstEpoch = runs.isEmpty() ? Integer.MAX_VALUE : runs.getFirst().epoch();
-        for (EpochEntry entry : history) {
-            if (entry.startOffset() < startOffset && entry.epoch() <= firstEpoch) {
-                addIfAscending(result, entry);
-            }
-        }
+        EpochList entries = EpochList.copyOf(history);
+        // Only the last entry below the runs is decoded, so that the time does not grow with the history.
+        int earlierCount =
+                entries.countPrefix(entry -> entry.startOffset() < startOffset && entry.epoch() <= firstEpoch);
+        int unchangedCount = Math.max(0, earlierCount - 1);
+        List<EpochEntry> result = new ArrayList<>(entries.subList(unchangedCount, earlierCount));
+        List<EpochEntry> laterEntries = List.copyOf(entries.subList(earlierCount, entries.size()));
         for (EpochEntry run : runs) {
-            addEmptyEpochs(result, history, run.startOffset(), run.epoch());
+            addEmptyEpochs(result, laterEntries, run.startOffset(), run.epoch());
             addIfAscending(result, run);
         }
-        addEmptyEpochs(result, history, log.getEndOffset(), Integer.MAX_VALUE);
-        return result;
+        addEmptyEpochs(result, laterEntries, log.getEndOffset(), Integer.MAX_VALUE);
+        return entries.subList(0, unchangedCount).appendEntries(result);
     }
 
     /** Makes {@code epoch} the last of {@code history} for a batch at {@code offset}; returns whether it was not. */

@@ -193,7 +193,9 @@ final class LogFlush {
         int firstEpochIndex =
                 Search.countPrefix(epochs.size(), index -> epochs.get(index).startOffset() <= start.offset()) - 1;
         List<EpochEntry> keptEpochs = new ArrayList<>();
-        if (!keptSegments.isEmpty()) {
+        if (firstEpochIndex < 0) {
+            keptEpochs.addAll(epochs);
+        } else if (!keptSegments.isEmpty()) {
             keptEpochs.addAll(epochs.subList(firstEpochIndex, epochs.size()));
             keptEpochs.set(0, new EpochEntry(keptEpochs.getFirst().epoch(), start.offset()));
         }
@@ -213,6 +215,9 @@ final class LogFlush {
         List<EpochEntry> epochs = new ArrayList<>(log.batchEpochs());
         SegmentAppender appender = new SegmentAppender(context, worker.flushBuffers(), partitionId, segment, source);
         int index = appender.appendBatches(firstIndex, policy.getFullSizeBytes(), epochs);
+        if (segment.getFormatVersion() > 1 && epochs.size() > HistoryRepair.MAX_BATCH_EPOCH_COUNT) {
+            epochs = List.copyOf(epochs.subList(epochs.size() - HistoryRepair.MAX_BATCH_EPOCH_COUNT, epochs.size()));
+        }
         unsyncedPaths.add(segment.getPath(partitionId));
         List<Segment> segments = extending
                 ? log.getSegmentList().replaceLastSegment(appender.getSegment())

@@ -10,6 +10,10 @@ public record LogImage(
         long highWatermark,
         List<EpochEntry> history,
         StoredLog storedLog) {
+    public LogImage {
+        history = EpochList.copyOf(history);
+    }
+
     public LogImage withContent(List<EpochEntry> newHistory, StoredLog newStoredLog) {
         return new LogImage(partitionId, logStartOffset, highWatermark, newHistory, newStoredLog);
     }

@@ -42,7 +42,7 @@ final class LogState {
 
     LogState(LogImage image) {
         partitionId = image.partitionId();
-        image.history().forEach(history::addEntry);
+        history.replaceEntries(image.history());
         storedLog = image.storedLog();
         batches = new CachedBatches(storedLog.getEnd());
         logStartOffset = image.logStartOffset();
@@ -133,8 +133,7 @@ final class LogState {
     }
 
     void installSnapshot(LogSnapshot snapshot) {
-        history.removeEntriesAbove(Integer.MIN_VALUE);
-        snapshot.history().forEach(history::addEntry);
+        history.replaceEntries(snapshot.history());
         storedLog = StoredLog.createFrom(snapshot);
         batches = new CachedBatches(storedLog.getEnd());
         logStartOffset = snapshot.offset();
@@ -182,7 +181,7 @@ final class LogState {
         dirty = false;
         lowestTruncation = null;
         replacedSinceCheckpoint = false;
-        return new LogImage(partitionId, logStartOffset, highWatermark, List.copyOf(history.getEntries()), storedLog);
+        return new LogImage(partitionId, logStartOffset, highWatermark, history.getEntries(), storedLog);
     }
 
     void addProducerMerge(List<ProducerRun> inputs, ProducerRun merged) {

@@ -39,6 +39,12 @@ public interface PartitionLog {
     /** Returns a live view. */
     EpochHistory getEpochHistory();
 
+    /**
+     * R15: removes the history entries that start below every stored batch, except for the last {@code keptCount}, which is
+     * positive. Requires feature version 2. A restart before the log's next checkpoint restores the entries.
+     */
+    void pruneEpochHistory(int keptCount);
+
     long getSizeBytes();
 
     /** Returns the size of the batches from the one at {@code offset} to the high watermark, or -1 if that one is not in memory. */

@@ -117,13 +117,12 @@ final class PrefixFetch {
 
     /** Equal histories below an offset imply equal batches below it, and so equal producer state. */
     private boolean matchesLog(LogSnapshot snapshot) {
+        List<EpochEntry> history = log.getHistory().listEntriesBelow(snapshot.offset());
         return snapshot.offset() <= log.getHighWatermark()
                 && snapshot.offset() >= log.getStoredLog().start().offset()
                 && snapshot.isWellFormed()
-                && snapshot.history()
-                        .equals(log.getHistory().getEntries().stream()
-                                .filter(entry -> entry.startOffset() < snapshot.offset())
-                                .toList());
+                && EpochHistory.isPrefix(history, snapshot.history())
+                && EpochHistory.isPrefix(snapshot.history(), history);
     }
 
     private void rewindSnapshot(LogSnapshot later) {

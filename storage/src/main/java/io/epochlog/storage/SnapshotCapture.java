@@ -25,7 +25,7 @@ final class SnapshotCapture {
     SnapshotCapture(LogState log, long logStartOffset) {
         partitionId = log.getPartitionId();
         this.logStartOffset = logStartOffset;
-        history = List.copyOf(log.getHistory().getEntries());
+        history = log.getHistory().getEntries();
         storedLog = log.getStoredLog();
         cachedBatches = log.getCachedBatches().copyFrom(storedLog.getEndOffset());
     }

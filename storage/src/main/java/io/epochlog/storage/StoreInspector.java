@@ -78,7 +78,7 @@ public final class StoreInspector {
                         log.getLogEndOffset(),
                         log.getSizeBytes(),
                         log.getStoredLog().segments().size(),
-                        List.copyOf(log.getHistory().getEntries())))
+                        log.getHistory().getEntries()))
                 .toList();
     }
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  *
  * @param start the start of the first segment
  * @param segments consecutive, none empty
- * @param batchEpochs where the leader epoch in the stored batch headers changes, for {@link HistoryRepair}
+ * @param batchEpochs the latest changes of the leader epoch in the stored batch headers, for {@link HistoryRepair}
  * @param startProducers the producer state as of {@code start}, which cannot be recomputed
  * @param recentProducers the producer state as of a later offset or the same, which only saves work
  * @param recentBatchCount approximately the number of batches after {@code recentProducers}

@@ -72,6 +72,13 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public void pruneEpochHistory(int keptCount) {
+        log.getHistory()
+                .pruneEntriesBelow(
+                        Math.min(getLogStartOffset(), log.getStoredLog().start().offset()), keptCount);
+    }
+
+    @Override
     public long getSizeBytes() {
         return log.getSizeBytes();
     }

@@ -150,6 +150,10 @@ final class PartitionQuarantine {
 
     /** An epoch and an offset identify a record, also below the log start. A replica with damage quarantines such records. */
     private boolean isInLog(LogPosition position) {
+        if (history.isEpochPruned(position.epoch())) {
+            // Outside a gap the batch has expired or was never committed. Restoring an expired one would duplicate it.
+            return position.offset() < history.getStartOffset() && findGap(position) == null;
+        }
         return position.offset() < leaderLog.logEndOffset()
                 && history.findEpochAt(position.offset()) == position.epoch();
     }

@@ -31,6 +31,7 @@ final class RestorePlanTest {
     private static final long PRODUCER_ID = 7;
 
     private final List<ByteBuffer> log = new ArrayList<>();
+    private List<EpochEntry> history = List.of(new EpochEntry(1, 0), new EpochEntry(5, 3));
     private long deletedOffset;
     private long logStartOffset;
     private int remainingAppendCount = Integer.MAX_VALUE;
@@ -93,6 +94,15 @@ final class RestorePlanTest {
         assertThat(restoreRecords(files).countRecords(RestorePlan.Status.RESTORED))
                 .isEqualTo(4);
         assertThat(listValues()).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void expiredRecordOfPrunedEpochIsNotRestored() throws IOException {
+        history = List.of(new EpochEntry(5, 3));
+
+        restoreRecords(createFile(createBatch(1, 2, 0, 2, "expired"), createBatch(1, 3, 0, 3, "removed")));
+
+        assertThat(listValues()).containsExactly("removed");
     }
 
     @Test
@@ -191,7 +201,7 @@ final class RestorePlanTest {
         return new PartitionQuarantine(
                 new ReplicaState(
                         new PartitionId(new UUID(1, 1), 0),
-                        List.of(new EpochEntry(1, 0), new EpochEntry(5, 3)),
+                        history,
                         logStartOffset,
                         endOffset,
                         endOffset,

@@ -39,4 +39,9 @@ public sealed interface ControllerRecord {
     @WireTag(100)
     @Since(2)
     record Halt(String reason) implements ControllerRecord {}
+
+    /** Removes the epochs of an {@link EpochLineage} that are neither pinned nor among the newest {@code keptCount}. */
+    @WireTag(210)
+    @Since(2)
+    record PruneLineage(PartitionId partitionId, int keptCount) implements ControllerRecord {}
 }

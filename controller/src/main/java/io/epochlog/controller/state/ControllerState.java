@@ -44,6 +44,7 @@ public final class ControllerState {
 
     private @Nullable String haltReason;
     private long lineageBytes;
+    private int partitionCount;
     private long nextProducerId;
     private int firstEpoch;
 
@@ -63,6 +64,7 @@ public final class ControllerState {
         copy.walPositions = walPositions;
         copy.lineages = lineages;
         copy.lineageBytes = lineageBytes;
+        copy.partitionCount = partitionCount;
         copy.originalReplicas = originalReplicas;
         copy.nextProducerId = nextProducerId;
         copy.firstEpoch = firstEpoch;
@@ -100,6 +102,10 @@ public final class ControllerState {
         return image;
     }
 
+    public int getPartitionCount() {
+        return partitionCount;
+    }
+
     public PartitionIndex getPartitionIndex() {
         return partitionIndex;
     }
@@ -129,7 +135,7 @@ public final class ControllerState {
                 : new EpochLineage(getTopicLineages(partitionId).getElement(partitionId.index()));
     }
 
-    /** Returns the size of all lineages. Only deleting a topic reduces it. */
+    /** Returns the size of all lineages. */
     public long getLineageBytes() {
         return lineageBytes;
     }
@@ -188,6 +194,11 @@ public final class ControllerState {
                         : originalReplicas.plus(partitionId, replicas);
             case ControllerRecord.PutLineage(PartitionId partitionId, ByteBuffer entries) ->
                 putLineage(partitionId, EpochLineage.copyFrom(entries));
+            case ControllerRecord.PruneLineage(PartitionId partitionId, int keptCount) -> {
+                int lastForcedEpoch =
+                        Objects.requireNonNull(image.findPartition(partitionId)).lastForcedEpoch();
+                putLineage(partitionId, getLineage(partitionId).pruneEntries(keptCount, lastForcedEpoch));
+            }
         }
     }
 
@@ -207,6 +218,7 @@ public final class ControllerState {
             PartitionState before = image.findPartition(partitionId);
             checkTransition(partitionId, before, after);
             indexUpdate.addChange(partitionId, before, after);
+            partitionCount += before == null ? 1 : 0;
             // A snapshot does not say which partitions its last barrier concerns, so all of them wait.
             if (!image.getHistory().isStable()
                     && (before == null
@@ -231,6 +243,7 @@ public final class ControllerState {
                 PartitionId partitionId = new PartitionId(topicId, index);
                 indexUpdate.addChange(partitionId, topic.partitions().get(index), null);
                 originalReplicas = originalReplicas.minus(partitionId);
+                partitionCount--;
                 lineageBytes -= getLineage(partitionId).getBytes().length;
             }
             lineages = lineages.minus(topicId);

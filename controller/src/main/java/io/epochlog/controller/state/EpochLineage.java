@@ -12,11 +12,29 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Every committed StartEpoch of one partition, newest first, as varints: about 8 bytes per epoch. Immutable. */
+/**
+ * The committed StartEpoch records of one partition, newest first, as varints: about 8 bytes per epoch. Immutable. Once
+ * the lineage has been pruned, a last entry with epoch -1 encodes its {@link PrunedRange}.
+ */
 public final class EpochLineage {
     static final EpochLineage EMPTY = new EpochLineage(new byte[0]);
 
+    private static final int PRUNED_RANGE_EPOCH = -1;
+    private static final int VARINTS_PER_ENTRY = 3;
+
     private final byte[] bytes;
+
+    /**
+     * The epochs above {@code pinnedEpoch}, up to {@code lastEpoch}, are no longer known.
+     *
+     * @param pinnedEpoch -1, or the first epoch that started after the last election that was forced before the first pruning.
+     *     That election may date from feature version 1 and have no offset gap, so only the lineage shows what it removed.
+     */
+    public record PrunedRange(int pinnedEpoch, int lastEpoch) {
+        public boolean containsEpoch(int epoch) {
+            return pinnedEpoch < epoch && epoch <= lastEpoch;
+        }
+    }
 
     EpochLineage(byte[] bytes) {
         this.bytes = bytes;
@@ -42,12 +60,12 @@ public final class EpochLineage {
                 .array());
     }
 
-    /** Returns the entry of {@code epoch}, that of its parent and so on, up to {@code maxCount} entries. */
+    /** Returns the entry of {@code epoch}, that of its parent and so on, up to {@code maxCount} entries or an unknown epoch. */
     public List<LineageEntry> listAncestry(int epoch, int maxCount) {
         List<LineageEntry> ancestry = new ArrayList<>();
         WireReader reader = new WireReader(ByteBuffer.wrap(bytes));
         int expectedEpoch = epoch;
-        while (reader.hasRemaining() && ancestry.size() < maxCount) {
+        while (reader.hasRemaining() && ancestry.size() < maxCount && expectedEpoch >= 0) {
             LineageEntry entry = readEntry(reader);
             if (entry.epoch() == expectedEpoch) {
                 ancestry.add(entry);
@@ -59,16 +77,73 @@ public final class EpochLineage {
         return ancestry;
     }
 
+    public @Nullable PrunedRange findPrunedRange() {
+        return findPrunedRange(decodeEntries());
+    }
+
+    /** Holds for one in {@code keptCount / 4} epochs, so that most epoch starts decode nothing and add no record. */
+    public boolean isPruningDue(int keptCount) {
+        int varintCount = 0;
+        for (byte value : bytes) {
+            varintCount += value >= 0 ? 1 : 0;
+        }
+        int excessCount = varintCount / VARINTS_PER_ENTRY - keptCount;
+        return excessCount > 0 && excessCount % Math.ceilDiv(keptCount, 4) == 0;
+    }
+
+    /** Returns the newest {@code keptCount} entries and the pinned ones. The newest is at or above {@code lastForcedEpoch}. */
+    EpochLineage pruneEntries(int keptCount, int lastForcedEpoch) {
+        List<LineageEntry> entries = decodeEntries();
+        PrunedRange previous = findPrunedRange(entries);
+        if (previous != null) {
+            entries.removeLast();
+        }
+        if (entries.size() <= keptCount) {
+            return this;
+        }
+        int lastEpoch = entries.get(keptCount).epoch();
+        PrunedRange range = previous == null
+                ? new PrunedRange(findPinnedEpoch(entries.getFirst().epoch(), lastForcedEpoch), lastEpoch)
+                : new PrunedRange(previous.pinnedEpoch(), Math.max(previous.lastEpoch(), lastEpoch));
+        entries.removeIf(entry -> range.containsEpoch(entry.epoch()));
+        entries.add(new LineageEntry(PRUNED_RANGE_EPOCH, range.lastEpoch(), range.pinnedEpoch()));
+        return copyFrom(encodeEntries(entries));
+    }
+
     /** Returns the encoded union of this lineage and {@code entries}, or null if they add no epoch. */
     public @Nullable ByteBuffer encodeUnion(List<LineageEntry> entries) {
         SortedMap<Integer, LineageEntry> entriesByEpoch = new TreeMap<>(Comparator.reverseOrder());
-        for (WireReader reader = new WireReader(ByteBuffer.wrap(bytes)); reader.hasRemaining(); ) {
-            LineageEntry entry = readEntry(reader);
-            entriesByEpoch.put(entry.epoch(), entry);
-        }
+        decodeEntries().forEach(entry -> entriesByEpoch.put(entry.epoch(), entry));
         int knownCount = entriesByEpoch.size();
-        entries.forEach(entry -> entriesByEpoch.putIfAbsent(entry.epoch(), entry));
+        entries.stream()
+                .filter(entry -> entry.epoch() >= 0)
+                .forEach(entry -> entriesByEpoch.putIfAbsent(entry.epoch(), entry));
         return entriesByEpoch.size() == knownCount ? null : encodeEntries(entriesByEpoch.values());
+    }
+
+    private int findPinnedEpoch(int newestEpoch, int lastForcedEpoch) {
+        return lastForcedEpoch < 0
+                ? -1
+                : listAncestry(newestEpoch, Integer.MAX_VALUE).stream()
+                        .mapToInt(LineageEntry::epoch)
+                        .filter(epoch -> epoch >= lastForcedEpoch)
+                        .min()
+                        .orElse(newestEpoch);
+    }
+
+    private static @Nullable PrunedRange findPrunedRange(List<LineageEntry> entries) {
+        return entries.isEmpty() || entries.getLast().epoch() != PRUNED_RANGE_EPOCH
+                ? null
+                : new PrunedRange(
+                        entries.getLast().parentEpoch(), (int) entries.getLast().startOffset());
+    }
+
+    private List<LineageEntry> decodeEntries() {
+        List<LineageEntry> entries = new ArrayList<>();
+        for (WireReader reader = new WireReader(ByteBuffer.wrap(bytes)); reader.hasRemaining(); ) {
+            entries.add(readEntry(reader));
+        }
+        return entries;
     }
 
     private static ByteBuffer encodeEntries(Collection<LineageEntry> entries) {

@@ -16,6 +16,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.PartitionLog;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class OperatorHandler implements RequestDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorHandler.class);
     private static final int ELECTION_TIMEOUT_MS = 15_000;
+
+    /** For each replica of a request that names several, so that the response does not grow with their age. */
+    private static final int MAX_LISTED_EPOCHS = 64;
 
     private final BrokerContext context;
 
@@ -156,9 +160,12 @@ public final class OperatorHandler implements RequestDecoder {
         for (PartitionId partitionId : new LinkedHashSet<>(partitionIds)) {
             PartitionLog log = context.store().findLog(partitionId);
             if (log != null) {
+                List<EpochEntry> history = log.getEpochHistory().getEntries();
                 replicas.add(new ReplicaState(
                         partitionId,
-                        log.getEpochHistory().getEntries(),
+                        partitionIds.size() == 1
+                                ? history
+                                : history.subList(Math.max(0, history.size() - MAX_LISTED_EPOCHS), history.size()),
                         log.getLogStartOffset(),
                         log.getHighWatermark(),
                         log.getLogEndOffset(),

@@ -7,13 +7,12 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.TopicIds;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -147,19 +146,13 @@ public final class TopicAdminHandler {
                 .mapToObj(index -> topic.assignments().find(index).brokerIds())
                 .toList();
         return new ControllerRequest.CreateTopic(
-                createTopicId(),
+                TopicIds.generateId(context.getImage(), context.runtime().random()),
                 topic.name(),
                 topic.numPartitions(),
                 topic.replicationFactor(),
                 assignments,
                 settings,
                 validateOnly);
-    }
-
-    /** Avoids Kafka's reserved IDs, whose high half is zero, and IDs whose text starts with a dash like an option. */
-    private UUID createTopicId() {
-        RandomGenerator random = context.runtime().random();
-        return new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
     }
 
     private static void setCreationResult(

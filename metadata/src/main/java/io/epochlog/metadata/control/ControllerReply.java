@@ -3,6 +3,7 @@ package io.epochlog.metadata.control;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
@@ -27,6 +28,15 @@ public sealed interface ControllerReply {
     /** The requested epoch, its parent and so on, for a bounded number of steps. Empty if the epoch never started. */
     @WireTag(5)
     record Lineage(List<LineageEntry> entries) implements ControllerReply {}
+
+    /**
+     * The requested epoch is too old to be known. Every election that was forced after it has an offset gap.
+     *
+     * @param pinnedEpoch -1, or a known epoch that started after every forced election that has no offset gap
+     */
+    @WireTag(210)
+    @Since(2)
+    record PrunedLineage(int pinnedEpoch) implements ControllerReply {}
 
     /** {@code recoveries} lists the leaderless partitions, up to 1,000 of {@code recoveryCount}. */
     @WireTag(6)

@@ -51,7 +51,7 @@ public sealed interface ControllerRequest {
     @WireTag(4)
     record AllocateProducerIds() implements ControllerRequest {}
 
-    /** Answered with {@code Lineage}. */
+    /** Answered with {@code Lineage} or {@code PrunedLineage}. */
     @WireTag(5)
     record GetLineage(PartitionId partitionId, int epoch) implements ControllerRequest {}
 

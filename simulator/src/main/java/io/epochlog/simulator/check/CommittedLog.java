@@ -107,7 +107,10 @@ public final class CommittedLog {
     public void recordCommit(EpochHistory leaderHistory, long highWatermark) {
         int epoch = leaderHistory.getLastEpoch();
         if (epoch > committedHistory.getLastEpoch()) {
-            committedHistory.removeEntriesAbove(-1);
+            // Keeps the epochs that the leader has pruned.
+            EpochEntry first = leaderHistory.getEntries().getFirst();
+            committedHistory.removeEntriesAbove(
+                    Math.min(first.epoch() - 1, committedHistory.findEpochAt(first.startOffset() - 1)));
             leaderHistory.getEntries().forEach(committedHistory::addEntry);
             removedRecords.forgetBatchesIn(committedHistory);
         }
@@ -196,6 +199,11 @@ public final class CommittedLog {
         }
     }
 
+    /** Returns the epoch that {@code history} has at {@code offset}, or that was committed there if it has pruned that. */
+    public int findEpochAt(EpochHistory history, long offset) {
+        return (offset < history.getStartOffset() ? committedHistory : history).findEpochAt(offset);
+    }
+
     public PromiseViolation createViolation(String promise, String detail) {
         return new PromiseViolation(promise, partitionId, detail);
     }
@@ -236,7 +244,7 @@ public final class CommittedLog {
         EpochHistory history = log.getEpochHistory();
         return Stream.concat(history.getEntries().stream(), committedHistory.getEntries().stream())
                 .mapToLong(EpochEntry::startOffset)
-                .filter(offset -> history.findEpochAt(offset) != committedHistory.findEpochAt(offset))
+                .filter(offset -> findEpochAt(history, offset) != committedHistory.findEpochAt(offset))
                 .reduce(limit, Math::min);
     }
 

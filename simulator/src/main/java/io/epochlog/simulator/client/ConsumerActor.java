@@ -218,7 +218,7 @@ public final class ConsumerActor extends ClientActor {
         long expectedOffset = firstKnownOffset;
         for (Map.Entry<Long, Integer> record : consumedEpochs.descendingMap().entrySet()) {
             if (record.getKey() < log.getLogEndOffset()
-                    && log.getEpochHistory().findEpochAt(record.getKey()) == record.getValue()) {
+                    && committed.findEpochAt(log.getEpochHistory(), record.getKey()) == record.getValue()) {
                 expectedOffset = record.getKey() + 1;
                 break;
             }

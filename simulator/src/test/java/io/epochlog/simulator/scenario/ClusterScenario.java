@@ -12,7 +12,11 @@ import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.ReplicaChecker;
+import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.QuarantineReader;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -127,5 +131,30 @@ final class ClusterScenario extends Scenario {
     @Nullable
     Integer findEpochLabel(int epoch) {
         return epochLabels.get(epoch);
+    }
+
+    void forceElection(int epochLabel, int survivorId, int... failedIds) {
+        Arrays.stream(failedIds).forEach(brokerId -> getNode(brokerId).kill());
+        startBrokers(survivorId);
+        waitUntil(() -> getLeaderId() == -1);
+        assertThat(callController(survivorId, new ControllerRequest.ForceElection(PARTITION_ID, survivorId)))
+                .isInstanceOf(ControllerReply.Success.class);
+        awaitLeader(epochLabel, survivorId);
+    }
+
+    void recoverBrokers(int... brokerIds) {
+        startBrokers(brokerIds);
+        waitUntil(cluster::isHealthy);
+    }
+
+    List<String> listQuarantinedRanges(int brokerId) throws IOException {
+        SimulatedDisk disk = getNode(brokerId).getDisk();
+        List<String> ranges = new ArrayList<>();
+        for (String path : disk.listFiles("quarantine/")) {
+            QuarantineReader.readAllBatches(disk, path)
+                    .forEach(batch -> ranges.add("[" + BatchHeader.getBaseOffset(batch, 0) + ","
+                            + BatchHeader.getEndOffset(batch, 0) + ")"));
+        }
+        return ranges;
     }
 }

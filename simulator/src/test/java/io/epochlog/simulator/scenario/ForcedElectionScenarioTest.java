@@ -44,8 +44,8 @@ final class ForcedElectionScenarioTest {
 
     @Test
     void consumerWithoutEpochsReceivesEveryNewRecord() {
-        forceElection(2, C, A, B);
-        recoverBrokers(A, B);
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
         KafkaTestClient client = scenario.connectClient(C);
         assertThat(client.fetchRecords(8, -1)).isEqualTo("offsets=[]");
         assertThat(client.listLatestOffset()).isEqualTo("offset=3");
@@ -62,8 +62,8 @@ final class ForcedElectionScenarioTest {
 
     @Test
     void divergedPositionIsWithheldUntilTheNextEpoch() {
-        forceElection(2, C, A, B);
-        recoverBrokers(A, B);
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
         scenario.commitRecords(C, 2);
         KafkaTestClient client = scenario.connectClient(C);
         int forcedEpoch = scenario.getState().epoch();
@@ -87,8 +87,8 @@ final class ForcedElectionScenarioTest {
 
     @Test
     void nextLeaderFillsTheGap() {
-        forceElection(2, C, A, B);
-        recoverBrokers(A, B);
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
         scenario.getNode(C).kill();
         scenario.awaitLeader(3, A);
 
@@ -99,13 +99,13 @@ final class ForcedElectionScenarioTest {
 
     @Test
     void secondForcedElectionSkipsTheOffsetsOfTheFirst() {
-        forceElection(2, C, A, B);
+        scenario.forceElection(2, C, A, B);
         scenario.startBrokers(B);
         scenario.waitUntil(() -> scenario.isEpochCommitted(C, Scenario.PARTITION_ID));
         scenario.commitRecords(C, 2);
 
-        forceElection(3, A, B, C);
-        recoverBrokers(B, C);
+        scenario.forceElection(3, A, B, C);
+        scenario.recoverBrokers(B, C);
         scenario.commitRecords(A, 1);
 
         KafkaTestClient client = scenario.connectClient(A);
@@ -124,12 +124,12 @@ final class ForcedElectionScenarioTest {
                         A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6)))
                 .isInstanceOf(ControllerReply.Success.class);
         assertThat(scenario.getLog(B).getLogStartOffset()).isZero();
-        forceElection(2, C, A, B);
+        scenario.forceElection(2, C, A, B);
         scenario.simulation.getNetwork().unblockAllLinks();
 
-        forceElection(3, B, C);
+        scenario.forceElection(3, B, C);
         assertThat(scenario.connectClient(B).fetchRecords(4, -1)).isEqualTo("offsets=[]");
-        recoverBrokers(A, C);
+        scenario.recoverBrokers(A, C);
 
         assertThat(scenario.connectClient(B).fetchRecords(0, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
         assertThat(scenario.connectClient(B).fetchRecords(4, -1)).isEqualTo("offsets=[]");
@@ -139,7 +139,7 @@ final class ForcedElectionScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void replicaThatLeftTheAssignmentQuarantinesRemovedRecords(boolean isDecommissioned) throws IOException {
-        forceElection(2, C, A, B);
+        scenario.forceElection(2, C, A, B);
         List<ControllerRequest> requests = isDecommissioned
                 ? List.of(new ControllerRequest.Decommission(A), new ControllerRequest.Decommission(B))
                 : List.of(new ControllerRequest.Reassign(Scenario.PARTITION_ID, REPLACEMENT));
@@ -152,20 +152,20 @@ final class ForcedElectionScenarioTest {
 
         for (int brokerId : List.of(A, B)) {
             scenario.waitUntil(() -> scenario.findLog(brokerId, Scenario.PARTITION_ID) == null);
-            assertThat(listQuarantinedRanges(brokerId)).containsExactly("[3,8)");
+            assertThat(scenario.listQuarantinedRanges(brokerId)).containsExactly("[3,8)");
         }
     }
 
     @Test
     void replicaInTheLineageIsDeletedWithoutQuarantine() throws IOException {
-        forceElection(2, C, A, B);
-        recoverBrokers(A, B);
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
         scenario.commitRecords(C, 2);
 
         scenario.callController(C, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, 3)));
 
         scenario.waitUntil(() -> scenario.findLog(C, Scenario.PARTITION_ID) == null);
-        assertThat(listQuarantinedRanges(C)).isEmpty();
+        assertThat(scenario.listQuarantinedRanges(C)).isEmpty();
     }
 
     @Test
@@ -174,9 +174,9 @@ final class ForcedElectionScenarioTest {
         scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6));
         scenario.runForMs(500);
         assertThat(scenario.getLog(B).getLogStartOffset()).isEqualTo(6);
-        forceElection(2, C, A, B);
+        scenario.forceElection(2, C, A, B);
 
-        forceElection(3, B, C);
+        scenario.forceElection(3, B, C);
 
         assertThat(scenario.connectClient(B).findEpochEnd(firstEpoch))
                 .isEqualTo(new LogPosition(firstEpoch, 3).toString());
@@ -184,21 +184,21 @@ final class ForcedElectionScenarioTest {
 
     @Test
     void forcedLeaderWithFullDiskQuarantinesIntoItsReserve() throws IOException {
-        forceElection(2, C, A, B);
+        scenario.forceElection(2, C, A, B);
         SimulatedDisk disk = scenario.getNode(B).getDisk();
         long reserveBytes = StorageSettings.TINY.diskReserveBytes();
         disk.replaceFile("lost+found", ByteBuffer.allocate(Math.toIntExact(8 * reserveBytes)));
         disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes / 2);
 
-        forceElection(3, B, C);
+        scenario.forceElection(3, B, C);
         assertThat(scenario.getNode(B).getMetrics().readGauge("storage_disk_full"))
                 .isOne();
-        assertThat(listQuarantinedRanges(B)).containsExactly("[3,8)");
+        assertThat(scenario.listQuarantinedRanges(B)).containsExactly("[3,8)");
     }
 
     @Test
     void groupResumesAndCommitsAcrossGapInOffsetsLog() {
-        recoverBrokers(C);
+        scenario.recoverBrokers(C);
         scenario.connectClient(A).findCoordinatorId();
         scenario.runForMs(2_000);
         PartitionId partitionId = new PartitionId(
@@ -246,31 +246,5 @@ final class ForcedElectionScenarioTest {
         }
         assertThat(scenario.getState().epoch()).isEqualTo(epoch + 1);
         scenario.waitUntil(scenario.cluster::isHealthy);
-    }
-
-    private void forceElection(int epochLabel, int survivorId, int... failedIds) {
-        Arrays.stream(failedIds).forEach(brokerId -> scenario.getNode(brokerId).kill());
-        scenario.startBrokers(survivorId);
-        scenario.waitUntil(() -> scenario.getLeaderId() == -1);
-        assertThat(scenario.callController(
-                        survivorId, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, survivorId)))
-                .isInstanceOf(ControllerReply.Success.class);
-        scenario.awaitLeader(epochLabel, survivorId);
-    }
-
-    private void recoverBrokers(int... brokerIds) {
-        scenario.startBrokers(brokerIds);
-        scenario.waitUntil(scenario.cluster::isHealthy);
-    }
-
-    private List<String> listQuarantinedRanges(int brokerId) throws IOException {
-        SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
-        List<String> ranges = new ArrayList<>();
-        for (String path : disk.listFiles("quarantine/")) {
-            QuarantineReader.readAllBatches(disk, path)
-                    .forEach(batch -> ranges.add("[" + BatchHeader.getBaseOffset(batch, 0) + ","
-                            + BatchHeader.getEndOffset(batch, 0) + ")"));
-        }
-        return ranges;
     }
 }

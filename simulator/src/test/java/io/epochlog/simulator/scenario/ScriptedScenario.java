@@ -58,7 +58,8 @@ final class ScriptedScenario extends Scenario {
                 settings.catchUpWindowBytes(),
                 settings.maxReadBytes(),
                 epochCount,
-                settings.retentionIntervalMs());
+                settings.retentionIntervalMs(),
+                settings.expiredEpochCount());
     }
 
     /** Sets the size of the batches that {@link #startBroker} writes. It must divide the length of every epoch. */

@@ -2,6 +2,7 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.Checkpoint;
+import io.epochlog.storage.EpochList;
 import io.epochlog.storage.LogImage;
 import io.epochlog.storage.ReleasedSegment;
 import io.epochlog.storage.Segment;
@@ -48,6 +49,19 @@ final class CheckpointDiff {
         output.accept(new ManifestRecord.Commit(next.withLogs(List.of(), List.of())));
     }
 
+    private static ManifestRecord computeEpochChange(EpochList previous, LogImage next) {
+        EpochList history = EpochList.copyOf(next.history());
+        int firstEpoch = history.isEmpty() ? 0 : history.getFirst().epoch();
+        int droppedCount = previous.countPrefix(entry -> entry.epoch() < firstEpoch);
+        int keptCount = previous.subList(droppedCount, previous.size()).countCommonPrefix(history);
+        return new ManifestRecord.ChangeEpochs(
+                next.partitionId(),
+                droppedCount,
+                keptCount,
+                history.subList(keptCount, history.size()).encodeEntries(),
+                next.storedLog().batchEpochs());
+    }
+
     private static void emitLogRecords(@Nullable LogImage previous, LogImage next, Consumer<ManifestRecord> output) {
         PartitionId partitionId = next.partitionId();
         StoredLog log = next.storedLog();
@@ -55,7 +69,8 @@ final class CheckpointDiff {
         if (previous == null
                 || !previous.history().equals(next.history())
                 || !previous.storedLog().batchEpochs().equals(log.batchEpochs())) {
-            output.accept(new ManifestRecord.PutEpochs(partitionId, next.history(), log.batchEpochs()));
+            output.accept(computeEpochChange(
+                    previous == null ? EpochList.EMPTY : EpochList.copyOf(previous.history()), next));
         }
         SegmentList segments = log.getSegmentList();
         SegmentList previousSegments = previous == null

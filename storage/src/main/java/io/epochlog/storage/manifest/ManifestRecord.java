@@ -7,6 +7,7 @@ import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.LogImage;
 import io.epochlog.storage.ReleasedSegment;
 import io.epochlog.storage.Segment;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One change in the manifest. The records up to a {@link Commit} are one entry, which takes effect whole or not at all. */
@@ -19,8 +20,17 @@ public sealed interface ManifestRecord {
     @WireTag(61)
     record PutLog(LogImage image) implements ManifestRecord {}
 
-    @WireTag(62)
-    record PutEpochs(PartitionId partitionId, List<EpochEntry> history, List<EpochEntry> batchEpochs)
+    /**
+     * Changes a log's epoch history: drops its first {@code droppedCount} entries, keeps the next {@code keptCount}, and replaces
+     * the rest by {@code addedEntries}, in the encoding of {@link io.epochlog.storage.EpochList}.
+     */
+    @WireTag(210)
+    record ChangeEpochs(
+            PartitionId partitionId,
+            int droppedCount,
+            int keptCount,
+            ByteBuffer addedEntries,
+            List<EpochEntry> batchEpochs)
             implements ManifestRecord {}
 
     /** Adds segments, or replaces those with the same base offsets. */

@@ -2,6 +2,8 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.Checkpoint;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.EpochList;
 import io.epochlog.storage.LogImage;
 import io.epochlog.storage.ReleasedSegment;
 import io.epochlog.storage.Segment;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The result of applying manifest records in order. */
 final class ManifestState {
     private final Map<PartitionId, LogImage> images = new LinkedHashMap<>();
-    private final Map<PartitionId, ManifestRecord.PutEpochs> epochs = new HashMap<>();
+    private final Map<PartitionId, LogEpochs> epochs = new HashMap<>();
     private final Map<PartitionId, NavigableMap<Long, Segment>> segments = new HashMap<>();
     private final Map<String, ReleasedSegment> releasedSegments = new LinkedHashMap<>();
     private @Nullable Checkpoint lastCommit;
@@ -27,7 +29,7 @@ final class ManifestState {
         switch (record) {
             case ManifestRecord.Commit commit -> lastCommit = commit.checkpoint();
             case ManifestRecord.PutLog put -> images.put(put.image().partitionId(), put.image());
-            case ManifestRecord.PutEpochs put -> epochs.put(put.partitionId(), put);
+            case ManifestRecord.ChangeEpochs change -> changeEpochs(change);
             case ManifestRecord.PutSegments put -> {
                 Map<Long, Segment> logSegments = getSegments(put.partitionId());
                 put.segments().forEach(segment -> logSegments.put(segment.baseOffset(), segment));
@@ -49,7 +51,7 @@ final class ManifestState {
     Checkpoint buildCheckpoint() {
         List<LogImage> logs = new ArrayList<>();
         images.forEach((partitionId, image) -> {
-            ManifestRecord.PutEpochs logEpochs = Objects.requireNonNull(epochs.get(partitionId));
+            LogEpochs logEpochs = Objects.requireNonNull(epochs.get(partitionId));
             List<Segment> logSegments = List.copyOf(getSegments(partitionId).values());
             logs.add(image.withContent(
                     logEpochs.history(), image.storedLog().withSegments(logSegments, logEpochs.batchEpochs())));
@@ -60,4 +62,14 @@ final class ManifestState {
     private NavigableMap<Long, Segment> getSegments(PartitionId partitionId) {
         return segments.computeIfAbsent(partitionId, _ -> new TreeMap<>());
     }
+
+    private void changeEpochs(ManifestRecord.ChangeEpochs change) {
+        LogEpochs previous = epochs.get(change.partitionId());
+        EpochList history = (previous == null ? EpochList.EMPTY : previous.history())
+                .subList(change.droppedCount(), change.droppedCount() + change.keptCount())
+                .appendEntries(EpochList.decodeEntries(change.addedEntries()));
+        epochs.put(change.partitionId(), new LogEpochs(history, change.batchEpochs()));
+    }
+
+    private record LogEpochs(EpochList history, List<EpochEntry> batchEpochs) {}
 }
