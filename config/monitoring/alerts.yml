@@ -114,13 +114,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A certificate of {{ $labels.instance }} expires in {{ $value | printf "%.0f" }} days. Replace it and restart the node.'
-      - alert: EpochlogEpochLimitNear
-        # A snapshot is limited to 2 GiB, and taking one needs four times its size in heap.
-        expr: |-
-          epochlog_controller_lineage_bytes / on (job, instance) clamp_max(jvm_memory_max_bytes{area="heap"} / 4, 2 ^ 31) > 0.5
-        labels: {severity: warning}
-        annotations:
-          summary: 'The epochs on {{ $labels.instance }} are at {{ $value | humanizePercentage }} of their limit. Raise its heap.'
       - alert: EpochlogSlowFsync
         expr: |-
           histogram_quantile(0.99, sum by (job, instance, le) (rate(epochlog_storage_wal_commit_seconds_bucket[5m]))) > 0.05

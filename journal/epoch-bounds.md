@@ -1,0 +1,39 @@
+# Bounding epochs and deleted topics
+
+Three structures grew without bound. Assumed: 40,000 partitions, 1,333 replicas per broker, ten leader changes per partition and 1,000
+topic deletions a day. One run each, on a busy machine and a simulated disk; the command is in [Scale](../docs/scale.md).
+
+| After a year | Before | After |
+|---|---|---|
+| Lineages | 1.15 GB (extrapolated from 314 MB for 1,000 epochs) | 25 MB (extrapolated from 400 partitions) |
+| Histories: heap, manifest, opening | 362 MB, 33.5 MB, 1.0 s | 23 MB, 19.6 MB, 0.5 s by the encoding alone; 0.4 MB of manifest once pruned |
+| Manifest entries for one epoch in each log | 33.5 MB | 85 KB |
+| Deleted topics: heap on every node, snapshot | 25 MB, 7.8 MB | 1,463 records, 23 KB |
+
+The earlier history figures omit a second list, the epochs in batch headers, which was as long. It now has 16 entries.
+
+## Epochs
+
+R11 planned to move old history to disk. That was not built: about 25 synchronous lookups would become reads that can fail, and the
+file would need its own repair. It is also not needed for expired records. A forced leader truncates to the lineage and leaves a gap,
+so the gap's start is the exact divergence of every older position. The price is that retained epochs stay in the heap: 23 MB a
+year per broker if nothing ever expires.
+
+Two wrong guesses, both found by the simulator, cut a log with unknown epochs at its high watermark:
+
+- A follower older than the leader's history removed committed records before its snapshot arrived (seed 196). It now keeps
+  everything below the start of that history, and the snapshot replaces it.
+- A replica that had left the assignment quarantined committed records (seed 2039, with pruning also while replicas were absent).
+  It now cuts only at gaps. Only a forced leader still uses the high watermark.
+
+## Deleted topics
+
+| Option | Result |
+|---|---|
+| Keep the newest N tombstones | Rejected: a broker that is away for longer keeps the data forever |
+| Drop a tombstone once every broker has confirmed it | Rejected: one dead broker blocks it, and a restored disk or an old offsets log has no evidence |
+| Retire IDs by a cluster-wide counter | Rejected: a restored controller would later retire the ID of a topic that it never knew, and delete its data |
+| Retire IDs per activation | Chosen: a restored controller always has a new activation |
+
+Retirements are the last records of a snapshot. In the first version they preceded the topics, so an incomplete copy showed live
+topics as deleted.
