@@ -7,7 +7,7 @@ topic deletions a day. One run each, on a busy machine and a simulated disk; the
 |---|---|---|
 | Lineages | 1.15 GB (extrapolated from 314 MB for 1,000 epochs) | 25 MB (extrapolated from 400 partitions) |
 | Histories: heap, manifest, opening | 362 MB, 33.5 MB, 1.0 s | 23 MB, 19.6 MB, 0.5 s by the encoding alone; 0.4 MB of manifest once pruned |
-| Manifest entries for one epoch in each log | 33.5 MB | 85 KB |
+| Manifest entries for one epoch in each log | 33.5 MB | 88 KB |
 | Deleted topics: heap on every node, snapshot | 25 MB, 7.8 MB | 1,463 records, 23 KB |
 
 The earlier history figures omit a second list, the epochs in batch headers, which was as long. It now has 16 entries.

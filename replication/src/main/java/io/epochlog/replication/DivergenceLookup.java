@@ -130,7 +130,12 @@ final class DivergenceLookup {
             // consumer's too.
             completeWithEpochEnd(epoch);
         } else {
-            completeWithCommittedEnd(PrunedEpochs.findCommittedEnd(log, state), pinnedEpoch);
+            // An uncommitted tail can conflict with records that consumers have read, but only if the log is about to
+            // lead.
+            long limitOffset = state.replicas().contains(context.identity().brokerId())
+                    ? log.getHighWatermark()
+                    : log.getLogEndOffset();
+            completeWithUnremovedEnd(PrunedEpochs.findUnremovedEnd(log, state, limitOffset), pinnedEpoch);
         }
     }
 
@@ -144,14 +149,14 @@ final class DivergenceLookup {
     }
 
     /** An election that was forced before {@code pinnedEpoch} can have removed committed records without leaving a gap. */
-    private void completeWithCommittedEnd(LogPosition committedEnd, int pinnedEpoch) {
-        if (committedEnd.epoch() >= pinnedEpoch) {
-            callback.accept(committedEnd);
+    private void completeWithUnremovedEnd(LogPosition unremovedEnd, int pinnedEpoch) {
+        if (unremovedEnd.epoch() >= pinnedEpoch) {
+            callback.accept(unremovedEnd);
         } else {
             new DivergenceLookup(
                             context,
                             log,
-                            end -> callback.accept(end == null || end.compareTo(committedEnd) < 0 ? end : committedEnd))
+                            end -> callback.accept(end == null || end.compareTo(unremovedEnd) < 0 ? end : unremovedEnd))
                     .start(pinnedEpoch);
         }
     }

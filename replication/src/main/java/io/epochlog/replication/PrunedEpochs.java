@@ -29,12 +29,10 @@ final class PrunedEpochs {
     }
 
     /**
-     * Returns the end of a prefix of {@code log} that is in the partition's lineage, without knowing that lineage: the records
-     * that the log knows to be committed, except those that a forced election removed.
-     */
-    static LogPosition findCommittedEnd(PartitionLog log, PartitionState state) {
+     * Returns the end of the prefix of {@code log} below {@code limitOffset} that no forced election has removed. */
+    static LogPosition findUnremovedEnd(PartitionLog log, PartitionState state, long limitOffset) {
         EpochHistory history = log.getEpochHistory();
-        long endOffset = log.getHighWatermark();
+        long endOffset = limitOffset;
         for (OffsetGap gap : state.offsetGaps()) {
             if (history.findEpochAt(gap.startOffset()) < gap.epoch() && !history.isEpochPruned(gap.epoch() - 1)) {
                 endOffset = Math.min(endOffset, gap.startOffset());

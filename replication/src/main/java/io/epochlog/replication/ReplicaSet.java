@@ -151,6 +151,7 @@ final class ReplicaSet {
     }
 
     private void beginRole(Replica replica, PartitionState state) {
+        PrunedEpochs.pruneHistory(context, replica.getLog(), state);
         BrokerIncarnation leaderIdentity = state.leader();
         if (!isAssignedHere(state)) {
             truncateToLineage(

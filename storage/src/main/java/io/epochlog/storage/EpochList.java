@@ -72,9 +72,7 @@ public final class EpochList extends AbstractList<EpochEntry> {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof EpochList list
-                ? size() == list.size() && countCommonPrefix(list) == size()
-                : super.equals(other);
+        return other instanceof EpochList list ? hasSameEntries(list) : super.equals(other);
     }
 
     @Override
@@ -152,6 +150,10 @@ public final class EpochList extends AbstractList<EpochEntry> {
             index++;
         }
         return index - startIndex;
+    }
+
+    private boolean hasSameEntries(EpochList other) {
+        return size() == other.size() && countCommonPrefix(other) == size();
     }
 
     private static void writeEntry(WireWriter writer, EpochEntry previous, EpochEntry entry) {

@@ -129,7 +129,8 @@ final class RebuildScenarioTest {
                         2_000,
                         500,
                         defaults.lookupEpochCount(),
-                        defaults.retentionIntervalMs()),
+                        defaults.retentionIntervalMs(),
+                        ReplicationSettings.DEFAULTS.expiredEpochCount()),
                 base.kafkaApi(),
                 base.controller(),
                 base.raft());
