@@ -32,7 +32,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * Producers that each write one record to the same partition, whose retention deletes most records. A wiped broker then
  * copies their state, is killed, and must recognize their retries as the leader. Finally it repairs its deleted producer
- * files. The property {@code producer.count} sets the scale.
+ * files. The property {@code producer.count} sets the scale. The tag {@code timed} keeps the optimizing
+ * compiler of the brokers, which a large scale needs.
  */
 @Tag("long")
 @Tag("timed")
