@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import java.util.zip.CRC32C;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionState;
@@ -42,6 +43,7 @@ final class FollowerSession {
     private final BrokerIncarnation leader;
     private final Int2ObjectMap<Follower> followers = new Int2ObjectLinkedOpenHashMap<>();
     private final PacedTask fetchTask;
+private final CRC32C batchChecksum = new CRC32C();
     private final IntSupplier sessionCount;
     private @Nullable Link link;
     private int nextHandle;
@@ -66,6 +68,11 @@ final class FollowerSession {
     long getLastContactMs() {
         return lastContactMs;
     }
+
+/** Returns an instance that the session's followers share. */
+CRC32C getBatchChecksum() {
+return batchChecksum;
+}
 
     /** Returns whether the leader's process has probably ended, and the metadata does not show that yet. */
     boolean isElectionExpected() {

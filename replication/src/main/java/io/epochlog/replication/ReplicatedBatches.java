@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import java.util.zip.CRC32C;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
@@ -13,7 +14,7 @@ final class ReplicatedBatches {
     private ReplicatedBatches() {}
 
     /** Throws {@link MalformedDataException} unless {@code batches} are intact and continue a log at {@code endEpoch} and {@code endOffset}. */
-    static void validateBatches(ByteBuffer batches, int endEpoch, long endOffset) {
+    static void validateBatches(ByteBuffer batches, int endEpoch, long endOffset, CRC32C checksum) {
         long expectedOffset = endOffset;
         for (int position = batches.position(); position < batches.limit(); ) {
             int remainingBytes = batches.limit() - position;
@@ -27,7 +28,7 @@ final class ReplicatedBatches {
                 throw new MalformedDataException(
                         "batch at offset=" + expectedOffset + " has magic=" + batches.get(position + MAGIC_POSITION));
             }
-            if (BatchHeader.computeChecksumDifference(batches, position, size) != 0) {
+            if (BatchHeader.computeChecksumDifference(batches, position, size, checksum) != 0) {
                 throw new MalformedDataException("batch at offset=" + expectedOffset + " fails its CRC");
             }
             int epoch = BatchHeader.getLeaderEpoch(batches, position);

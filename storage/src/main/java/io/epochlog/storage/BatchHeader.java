@@ -87,14 +87,14 @@ public final class BatchHeader {
 
     /** Returns the XOR of the stored and the actual CRC of {@code batch}, which is exactly one batch. */
     static int computeChecksumDifference(ByteBuffer batch) {
-        return computeChecksumDifference(batch.duplicate(), 0, batch.limit());
+        return computeChecksumDifference(batch.duplicate(), 0, batch.limit(), new CRC32C());
     }
 
     /** The same for the batch at {@code position}. To avoid a slice, it moves and then restores the bounds of {@code buffer}. */
-    public static int computeChecksumDifference(ByteBuffer buffer, int position, int sizeBytes) {
-        int savedPosition = buffer.position();
+    public static int computeChecksumDifference(ByteBuffer buffer, int position, int sizeBytes, CRC32C checksum) {
+int savedPosition = buffer.position();
         int savedLimit = buffer.limit();
-        CRC32C checksum = new CRC32C();
+checksum.reset();
         checksum.update(buffer.limit(position + sizeBytes).position(position + ATTRIBUTES_POSITION));
         buffer.limit(savedLimit).position(savedPosition);
         return (int) checksum.getValue() ^ buffer.getInt(position + CHECKSUM_POSITION);
