@@ -111,7 +111,8 @@ final class Follower implements Role {
         }
         if (entry.hasBatches()) {
             ByteBuffer batches = entry.getBatches();
-            ReplicatedBatches.validateBatches(batches, log.getEpochHistory().getLastEpoch(), log.getLogEndOffset(), session.getBatchChecksum());
+            ReplicatedBatches.validateBatches(
+                    batches, log.getEpochHistory().getLastEpoch(), log.getLogEndOffset(), session.getBatchChecksum());
             log.append(batches, entry.getAppendTimeMs() > 0 ? entry.getAppendTimeMs() : context.getAppendTimeMs());
         }
         log.advanceHighWatermark(Math.min(entry.getHighWatermark(), log.getLogEndOffset()));

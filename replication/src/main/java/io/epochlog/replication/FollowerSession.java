@@ -1,6 +1,5 @@
 package io.epochlog.replication;
 
-import java.util.zip.CRC32C;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionState;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ final class FollowerSession {
     private final BrokerIncarnation leader;
     private final Int2ObjectMap<Follower> followers = new Int2ObjectLinkedOpenHashMap<>();
     private final PacedTask fetchTask;
-private final CRC32C batchChecksum = new CRC32C();
+    private final CRC32C batchChecksum = new CRC32C();
     private final IntSupplier sessionCount;
     private @Nullable Link link;
     private int nextHandle;
@@ -69,10 +69,10 @@ private final CRC32C batchChecksum = new CRC32C();
         return lastContactMs;
     }
 
-/** Returns an instance that the session's followers share. */
-CRC32C getBatchChecksum() {
-return batchChecksum;
-}
+    /** Returns an instance that the session's followers share. */
+    CRC32C getBatchChecksum() {
+        return batchChecksum;
+    }
 
     /** Returns whether the leader's process has probably ended, and the metadata does not show that yet. */
     boolean isElectionExpected() {

@@ -1,10 +1,10 @@
 package io.epochlog.replication;
 
-import java.util.zip.CRC32C;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /** Checks batches from a leader before they enter the log. */
 final class ReplicatedBatches {

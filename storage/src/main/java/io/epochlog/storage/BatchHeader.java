@@ -92,9 +92,9 @@ public final class BatchHeader {
 
     /** The same for the batch at {@code position}. To avoid a slice, it moves and then restores the bounds of {@code buffer}. */
     public static int computeChecksumDifference(ByteBuffer buffer, int position, int sizeBytes, CRC32C checksum) {
-int savedPosition = buffer.position();
+        int savedPosition = buffer.position();
         int savedLimit = buffer.limit();
-checksum.reset();
+        checksum.reset();
         checksum.update(buffer.limit(position + sizeBytes).position(position + ATTRIBUTES_POSITION));
         buffer.limit(savedLimit).position(savedPosition);
         return (int) checksum.getValue() ^ buffer.getInt(position + CHECKSUM_POSITION);
