@@ -97,3 +97,10 @@ Commit `5524f64`, light clients, 16,667 messages a second per broker, two cluste
 \* The first window. In the second, both clusters had 600 to 680 ms while the host withheld CPU time.
 
 A saturated thread spends every saving on more Fetch responses, so CPU per message did not move.
+
+## Classic groups and several processes
+
+The `range` assignor leaves two thirds of the main job's members idle if they subscribe to all topics, so classic groups default to one topic per member.
+Local shards agree on their start and end through sums over pipes. The first version used the child's standard output, and read its log lines as numbers.
+
+On five cores, light clients sent 100,000 msg/s with 3.6 cores and a send delay of 10 ms at p99. `fleet-slice` took 4.1 cores with a send delay of 93 ms, so it needs more.

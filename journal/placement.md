@@ -34,3 +34,18 @@ rebalance therefore brings its receiver up to eight new peers. Doubling 30 broke
 rebalance (`RebalancePlannerTest`): at least 98% up to 12 brokers, 93% from 30 to 36, and 87% from 90 to 93. We had aimed at 98% for all.
 
 With 27 consumers for 111 partitions, as in three of the main job's twelve topics, `range` does not align with the blocks.
+
+Idle virtual machines of 8 cores, at 16,667 msg/s per broker. The first and last rows alternated on three machines; the middle row's kills ran on three others.
+
+```sh
+bench/run-target one-core --clients light --set warmup_s=40 --set duration_s=15    # and with --set faults=3:kill:0
+```
+
+| | CPU per message, µs | p99, ms | Longest stall after `kill -9`, ms |
+|---|---|---|---|
+| Leaders rotate singly | 55.3, 57.5, 52.9 | 180, 158, 152 | 1,010, 986, 1,164 |
+| **Blocks, chosen** | 45.5, 52.2, 46.2 | 80, 137, 82 | 2,043, 1,744, 1,287 |
+| Blocks with one successor each | the same runs | | 1,080, 1,077, 2,276 |
+
+Blocks save 7 µs per message and add about 0.7 s to a kill, presumably because the failed broker's consumers have no connection to a survivor.
+One successor per block may recover that, but three runs do not show it, and it spreads successors less evenly. It is in `experiments/planned-changes`.

@@ -34,3 +34,29 @@ Only the return improved clearly. SIGTERM is two events to a client: its leaders
   librdkafka looks only at the leader, and asks once a second either way. Only Java from 4.0, whose source we read, gets it.
 - **Readiness that follows the ISR at all times.** An overload would remove every broker from a load balancer, so it stays true once reached.
 - **The AOT cache** was not tried. It needs a training run for each JDK build, which the archive cannot contain.
+
+## Stalls
+
+Idle virtual machines of 8 cores, one core per broker, every record verified. Each machine ran rows 1 and 2, or rows 3 and 4, in alternating order.
+
+```sh
+schedule=(--set warmup_s=30 --set duration_s=28 --set 'faults=2:stop:0;5:restart:0')
+bench/run-target one-core "${schedule[@]}" --set rate_per_broker=3000 --set producer_count=12 --set groups=1 --set consumer_count=36
+bench/run-target one-core "${schedule[@]}" --clients light --stock-clients 1
+```
+
+| Longest stall, ms | Stock, 3,000: SIGTERM | Restart and return | Light, 16,667: SIGTERM | Restart and return |
+|---|---|---|---|---|
+| 1. The earlier small rounds | 145, 116, 259 | 109, 121, 71 | 760, 729, 875 | 1,389, 432, 348 |
+| 2. Few rounds, warm-up | 167, 184, 208 | 199, 100, 227 | 998, 846, 1,184 | 491, 645, 1,137 |
+| 3. Few rounds, one successor per block | 157, 210, 260 | 146, 122, 184 | 1,212, 1,761, 1,232 | 507, 694, 803 |
+| 4. Few rounds and both | 119, 570, 114 | 103, 289, 105 | 1,041, 1,211, 875 | 1,065, 480, 458 |
+
+The product has few rounds and neither addition, and was not run in that combination. The warm-up starts after the restart, so row 2 is its SIGTERM.
+
+- **The target of 300 ms is missed at the full rate,** where two cores carry the load of three and stalls of 100 to 380 ms occur without a fault.
+  Where the rest goes is not known.
+- Few rounds lengthened the SIGTERM stall at the full rate by 120 to 310 ms, and shortened that of the following second by about 300 ms.
+- **The warm-up gained nothing measurable,** and is in `experiments/planned-changes`. In 4.5 s it committed only 2,500 simulated records. The
+  broker's warm-up is therefore its real traffic: `JoinGate` for replication, and a small first round for requests.
+- The wait for a saturated receiver was not measured alone.
