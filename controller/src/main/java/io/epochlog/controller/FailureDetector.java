@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * or overloaded does not count its own absence as the silence of brokers.
  */
 final class FailureDetector {
+    private static final long MIN_RETURN_DELAY_AFTER_HAND_OVER_MS = 5_000;
     private static final long NEVER_MS = Long.MIN_VALUE / 2;
     private static final long FIRST_PROBE_RETRY_MS = 2;
 
@@ -194,6 +195,15 @@ final class FailureDetector {
         return health != null
                 && !isFailing(health)
                 && health.lastHeardMs - Math.max(health.healthySinceMs, health.lastHandOverMs) >= durationMs;
+    }
+
+    /**
+     * Returns whether the broker's successor may not have removed it from the ISR yet. Returning leadership to a broker that
+     * is cut off from its followers would then make the two alternate, and nothing would commit.
+     */
+    boolean hasJustHandedOver(int brokerId) {
+        Health health = healthByBroker.get(brokerId);
+        return health != null && observedMs - health.lastHandOverMs < MIN_RETURN_DELAY_AFTER_HAND_OVER_MS;
     }
 
     /** Returns whether the registered process may still run, so that another must not replace it yet. */

@@ -54,6 +54,7 @@ final class LeaderBalancer {
                     && receiver.window.canMoveWithTopic(cursor)
                     && partition.isEpochStarted()
                     && detector.isHealthyFor(preferredId, settings.delayMs())
+                    && !detector.hasJustHandedOver(preferredId)
                     && !detector.isDiskFull(preferredId)
                     && moveToPreferred(batch, cursor)) {
                 receiver.recordMove(cursor);
