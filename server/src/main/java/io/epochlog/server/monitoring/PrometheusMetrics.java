@@ -23,9 +23,6 @@ import java.util.function.LongSupplier;
 /** {@link Metrics} on the Prometheus client. Thread-safe, except that {@link #readGauges} runs on the state thread. */
 public final class PrometheusMetrics implements Metrics {
     private static final String PREFIX = "epochlog_";
-    private static final double[] BUCKET_SECONDS = {
-        0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10
-    };
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Map<String, Counter> counters = new ConcurrentHashMap<>();
@@ -62,14 +59,9 @@ public final class PrometheusMetrics implements Metrics {
     @Override
     public Histogram createHistogram(String name, String help) {
         return histograms.computeIfAbsent(name, _ -> {
-            var histogram = io.prometheus.metrics.core.metrics.Histogram.builder()
-                    .name(PREFIX + name)
-                    .help(help)
-                    .classicOnly()
-                    .classicUpperBounds(BUCKET_SECONDS)
-                    .withoutExemplars()
-                    .register(registry);
-            return durationNanos -> histogram.observe(durationNanos / 1e9);
+            DurationHistogram histogram = new DurationHistogram(PREFIX + name, help);
+            registry.register(histogram);
+            return histogram;
         });
     }
 
