@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
             "0:healthy",
             "1:unreachable, or unauthorized: the caller lacks Describe on the cluster",
             "2:invalid arguments",
-            "3:degraded: all partitions accept writes, but a replica is not in sync, a disk is full or a controller has failed",
+            "3:degraded: all partitions accept writes, but a replica is not in sync, a disk is full, a broker is slow or a controller has failed",
             "4:unavailable: a partition refuses writes"
         })
 final class ClusterHealthCommand implements Callable<Integer> {

@@ -129,9 +129,7 @@ public final class ControllerNode {
         metrics.registerGauge(
                 "controller_slow_brokers",
                 "Live brokers that are much slower than their peers.",
-                () -> getImage().getBrokers().stream()
-                        .filter(broker -> broker.live() && broker.slow())
-                        .count());
+                () -> getImage().listSlowBrokerIds().size());
         metrics.registerGauge(
                 "controller_offline_partitions",
                 "Partitions without a leader.",

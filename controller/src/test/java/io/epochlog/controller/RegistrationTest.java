@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.metadata.control.ControllerRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,17 @@ class RegistrationTest {
     }
 
     @Test
+void ignoresRequestsOfAReplacedProcess() {
+ broker.node.pause();
+ cluster.startBrokers(1 + AliasedNetwork.DUPLICATE_OFFSET);
+
+ broker.client.sendRequest(new ControllerRequest.SetDraining(1, true), 1_000, _ -> {});
+ cluster.runForMs(1_000);
+
+ assertThat(cluster.getImage().findBroker(1).draining()).isFalse();
+}
+
+@Test
     void createsOneIncarnationWhenTheReplyIsLost() {
         int activeId = cluster.getActiveId();
         TestBroker added = cluster.getBroker(4);

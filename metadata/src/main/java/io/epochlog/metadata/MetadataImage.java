@@ -117,7 +117,10 @@ public final class MetadataImage {
         return broker != null && broker.live() && broker.identity().equals(member);
     }
 
-    /** See {@link BrokerState#slow}. */
+    /** Returns the live brokers that are marked as slow. */
+public List<Integer> listSlowBrokerIds() { return brokers.values().stream().filter(broker -> broker.live() && broker.slow()).map(broker -> broker.identity().brokerId()).toList(); }
+
+/** See {@link BrokerState#slow}. */
     public boolean isSlow(BrokerIncarnation member) {
         BrokerState broker = brokers.get(member.brokerId());
         return broker != null && broker.slow() && broker.identity().equals(member);

@@ -37,14 +37,14 @@ public final class BrokerCommand {
             String address,
             String rack,
             String machine) {
-        static BrokerRow describeBroker(BrokerState broker) {
+        static BrokerRow describeBroker(BrokerState broker, boolean slow) {
             BrokerProfile profile = broker.profile();
             return new BrokerRow(
                     broker.identity().brokerId(),
                     broker.identity().incarnation(),
                     broker.live(),
                     broker.draining(),
-                    broker.slow(),
+                    slow,
                     OperatorClient.formatAddress(profile.kafkaEndpoint()),
                     profile.rack(),
                     profile.machine());
@@ -74,8 +74,8 @@ public final class BrokerCommand {
                             .getErr()
                             .println("warning: no controller answered, so the states may be stale");
                 }
-                return cluster.getBrokers().stream()
-                        .map(BrokerRow::describeBroker)
+                List<Integer> slowBrokerIds = cluster.fetchSlowBrokerIds();
+return cluster.getBrokers().stream().map(broker -> BrokerRow.describeBroker(broker, slowBrokerIds.contains(broker.identity().brokerId())))
                         .toList();
             });
             Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE");
@@ -113,7 +113,7 @@ public final class BrokerCommand {
             BrokerRow row = ClusterView.queryCluster(connection, cluster -> {
                 BrokerState broker = cluster.getBroker(brokerId);
                 cluster.executeRequest(new OperatorRequest.DeclareLost(broker.identity()));
-                return BrokerRow.describeBroker(broker);
+                return BrokerRow.describeBroker(broker, false);
             });
             output.print(row, () -> "Declared incarnation " + row.incarnation() + " of broker " + row.id() + " lost.");
         }

@@ -82,7 +82,16 @@ final class ClusterView {
         return cluster.brokers();
     }
 
-    BrokerState getBroker(int brokerId) {
+    List<Integer> fetchSlowBrokerIds() {
+ try {
+  return castResponse(transport.sendRequest(bootstrapBroker, new OperatorRequest.ListSlowBrokers()), OperatorResponse.SlowBrokers.class).brokerIds();
+ } catch (CommandException _) {
+  // A broker of 0.1.0 closes the connection, and its cluster has no marks.
+  return List.of();
+ }
+}
+
+BrokerState getBroker(int brokerId) {
         return getBrokers().stream()
                 .filter(broker -> broker.identity().brokerId() == brokerId)
                 .findFirst()

@@ -49,12 +49,9 @@ final class HealthQuery {
                         .toList());
         ClusterHealth cluster =
                 ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
-        List<Integer> slowBrokerIds = view.getBrokers().stream()
-                .filter(broker -> broker.slow() && liveBrokers.contains(broker.identity()))
-                .map(broker -> broker.identity().brokerId())
-                .toList();
+        List<Integer> slowBrokerIds = cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
         return new HealthReport(
-                controllers.hasFailure() || !slowBrokerIds.isEmpty() ? cluster.markDegraded() : cluster,
+                controllers.hasFailure()  ? cluster.markDegraded() : cluster,
                 slowBrokerIds,
                 controllers);
     }

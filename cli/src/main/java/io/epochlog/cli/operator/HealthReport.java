@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.errors.AuthorizationException;
 
-/** The health of partitions and controllers. A slow broker or a failed controller makes an otherwise healthy cluster degraded. */
+/** The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded. */
 public record HealthReport(
         @JsonUnwrapped ClusterHealth cluster, List<Integer> slowBrokers, ControllerHealth controllers) {
     public static HealthReport fetchReport(ConnectionOptions connection) {

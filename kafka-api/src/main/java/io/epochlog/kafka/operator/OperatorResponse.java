@@ -30,7 +30,10 @@ public sealed interface OperatorResponse {
     @WireTag(120)
     record TopicGaps(Map<Integer, OffsetGaps> gapsByPartition) implements OperatorResponse {}
 
-    @WireTag(121)
+    @WireTag(170)
+record SlowBrokers(List<Integer> brokerIds) implements OperatorResponse {}
+
+@WireTag(121)
     record QuarantineFiles(List<String> fileNames) implements OperatorResponse {}
 
     @WireTag(122)

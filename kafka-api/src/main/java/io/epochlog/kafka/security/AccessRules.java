@@ -56,7 +56,7 @@ public final class AccessRules {
             case OperatorRequest.DescribeCluster _,
                     OperatorRequest.DescribeControllers _,
                     OperatorRequest.DescribeTopic _,
-                    OperatorRequest.DescribeGaps _,
+                    OperatorRequest.DescribeGaps _, OperatorRequest.ListSlowBrokers _,
                     OperatorRequest.DescribeReplicas _,
                     OperatorRequest.ListWritablePartitions _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;
