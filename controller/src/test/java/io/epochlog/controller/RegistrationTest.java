@@ -1,12 +1,12 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.control.ControllerRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.controller.client.RegistrationException;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.testkit.AliasedNetwork;
 import java.util.List;
 import java.util.UUID;
@@ -64,17 +64,17 @@ class RegistrationTest {
     }
 
     @Test
-void ignoresRequestsOfAReplacedProcess() {
- broker.node.pause();
- cluster.startBrokers(1 + AliasedNetwork.DUPLICATE_OFFSET);
+    void ignoresRequestsOfAReplacedProcess() {
+        broker.node.pause();
+        cluster.startBrokers(1 + AliasedNetwork.DUPLICATE_OFFSET);
 
- broker.client.sendRequest(new ControllerRequest.SetDraining(1, true), 1_000, _ -> {});
- cluster.runForMs(1_000);
+        broker.client.sendRequest(new ControllerRequest.SetDraining(1, true), 1_000, _ -> {});
+        cluster.runForMs(1_000);
 
- assertThat(cluster.getImage().findBroker(1).draining()).isFalse();
-}
+        assertThat(cluster.getImage().findBroker(1).draining()).isFalse();
+    }
 
-@Test
+    @Test
     void createsOneIncarnationWhenTheReplyIsLost() {
         int activeId = cluster.getActiveId();
         TestBroker added = cluster.getBroker(4);

@@ -118,9 +118,14 @@ public final class MetadataImage {
     }
 
     /** Returns the live brokers that are marked as slow. */
-public List<Integer> listSlowBrokerIds() { return brokers.values().stream().filter(broker -> broker.live() && broker.slow()).map(broker -> broker.identity().brokerId()).toList(); }
+    public List<Integer> listSlowBrokerIds() {
+        return brokers.values().stream()
+                .filter(broker -> broker.live() && broker.slow())
+                .map(broker -> broker.identity().brokerId())
+                .toList();
+    }
 
-/** See {@link BrokerState#slow}. */
+    /** See {@link BrokerState#slow}. */
     public boolean isSlow(BrokerIncarnation member) {
         BrokerState broker = brokers.get(member.brokerId());
         return broker != null && broker.slow() && broker.identity().equals(member);

@@ -22,6 +22,7 @@ final class InSyncSet {
     private final List<FollowerProgress> followers = new ArrayList<>(2);
     private final int epoch;
     private PartitionState state;
+    private boolean handOverExpected;
     private int minInSyncCount = MIN_RECORDED_COUNT;
 
     /** The version that the pending proposal names. It stays pending until the metadata shows a later one (R5). */
@@ -93,6 +94,10 @@ final class InSyncSet {
             count += followers.get(index).isHealthyMember() ? 1 : 0;
         }
         return count;
+    }
+
+    boolean isHandOverExpected() {
+        return handOverExpected;
     }
 
     boolean isUnderReplicated() {
@@ -196,6 +201,8 @@ final class InSyncSet {
                 members.add(follower.getIdentity());
             }
         }
+        handOverExpected = members.size() < MIN_RECORDED_COUNT
+                && shouldHandOver(nowMs, context.settings().stallTimeoutMs() / 2);
         if (members.size() < MIN_RECORDED_COUNT) {
             requestHandOver(nowMs);
         } else if (proposalVersion == NO_PROPOSAL
@@ -271,11 +278,15 @@ final class InSyncSet {
 
     /** Asks for another leader when no member is heard, although the controller hears one. */
     private void requestHandOver(long nowMs) {
-        MetadataImage image = context.controller().getImage();
-        if (isCutOff(nowMs, context.settings().stallTimeoutMs() * 3 / 2)
-                && followers.stream().anyMatch(follower -> follower.recorded && image.isLive(follower.getIdentity()))) {
+        if (shouldHandOver(nowMs, context.settings().stallTimeoutMs() * 3 / 2)) {
             context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch(), false));
         }
+    }
+
+    private boolean shouldHandOver(long nowMs, long silenceMs) {
+        MetadataImage image = context.controller().getImage();
+        return isCutOff(nowMs, silenceMs)
+                && followers.stream().anyMatch(follower -> follower.recorded && image.isLive(follower.getIdentity()));
     }
 
     /**

@@ -260,6 +260,11 @@ final class Leader implements Role, PartitionLeader {
         return !started || isr.countHealthyMembers() >= minInSyncCount;
     }
 
+    /** Returns whether writes resume only once a follower has caught up, so that its backlog may delay other partitions. */
+    boolean needsAnotherMember() {
+        return !hasEnoughReplicas() && !isr.isHandOverExpected();
+    }
+
     /** Returns whether the reassignment throttle applies to a follower that catches up. */
     boolean isThrottled(int brokerId) {
         return throttledBrokerIds.contains(brokerId) && hasEnoughReplicas();

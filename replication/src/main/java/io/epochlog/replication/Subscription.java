@@ -122,7 +122,7 @@ final class Subscription {
 
     /** Returns whether commits wait for this follower, or are about to. */
     boolean isLive() {
-        return progress.isRequired() || (reachedLogEnd && progress.healthy) || !leader.hasEnoughReplicas();
+        return progress.isRequired() || (reachedLogEnd && progress.healthy) || leader.needsAnotherMember();
     }
 
     /** Returns whether a reassignment is still copying the log to this follower. */

@@ -75,7 +75,9 @@ public final class BrokerCommand {
                             .println("warning: no controller answered, so the states may be stale");
                 }
                 List<Integer> slowBrokerIds = cluster.fetchSlowBrokerIds();
-return cluster.getBrokers().stream().map(broker -> BrokerRow.describeBroker(broker, slowBrokerIds.contains(broker.identity().brokerId())))
+                return cluster.getBrokers().stream()
+                        .map(broker -> BrokerRow.describeBroker(
+                                broker, slowBrokerIds.contains(broker.identity().brokerId())))
                         .toList();
             });
             Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE");

@@ -83,15 +83,18 @@ final class ClusterView {
     }
 
     List<Integer> fetchSlowBrokerIds() {
- try {
-  return castResponse(transport.sendRequest(bootstrapBroker, new OperatorRequest.ListSlowBrokers()), OperatorResponse.SlowBrokers.class).brokerIds();
- } catch (CommandException _) {
-  // A broker of 0.1.0 closes the connection, and its cluster has no marks.
-  return List.of();
- }
-}
+        try {
+            return castResponse(
+                            transport.sendRequest(bootstrapBroker, new OperatorRequest.ListSlowBrokers()),
+                            OperatorResponse.SlowBrokers.class)
+                    .brokerIds();
+        } catch (CommandException _) {
+            // A broker of 0.1.0 closes the connection, and its cluster has no marks.
+            return List.of();
+        }
+    }
 
-BrokerState getBroker(int brokerId) {
+    BrokerState getBroker(int brokerId) {
         return getBrokers().stream()
                 .filter(broker -> broker.identity().brokerId() == brokerId)
                 .findFirst()

@@ -49,11 +49,10 @@ final class HealthQuery {
                         .toList());
         ClusterHealth cluster =
                 ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
-        List<Integer> slowBrokerIds = cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
+        List<Integer> slowBrokerIds =
+                cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
         return new HealthReport(
-                controllers.hasFailure()  ? cluster.markDegraded() : cluster,
-                slowBrokerIds,
-                controllers);
+                controllers.hasFailure() ? cluster.markDegraded() : cluster, slowBrokerIds, controllers);
     }
 
     /** Returns whether the broker answered. */

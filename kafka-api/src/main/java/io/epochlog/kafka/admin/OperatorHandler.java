@@ -69,8 +69,10 @@ public final class OperatorHandler implements RequestDecoder {
                         reply -> callback.accept(describeControllers(reply)));
             case OperatorRequest.DescribeGaps(String name) ->
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeGaps(name, imageCurrent)));
-            case OperatorRequest.ListSlowBrokers _ -> callback.accept(new OperatorResponse.SlowBrokers(context.controller().getImage().listSlowBrokerIds()));
-case OperatorRequest.ListQuarantineFiles _ ->
+            case OperatorRequest.ListSlowBrokers _ ->
+                callback.accept(new OperatorResponse.SlowBrokers(
+                        context.controller().getImage().listSlowBrokerIds()));
+            case OperatorRequest.ListQuarantineFiles _ ->
                 context.store()
                         .getQuarantine()
                         .listFileNames(

@@ -46,9 +46,9 @@ public sealed interface OperatorRequest {
     @WireTag(120)
     record DescribeGaps(String topicName) implements OperatorRequest {}
 
-/** Answered with {@code SlowBrokers}. {@code Cluster} omits the marks, so that 0.1.0's command line can read it. */
-@WireTag(170)
-record ListSlowBrokers() implements OperatorRequest {}
+    /** Answered with {@code SlowBrokers}. {@code Cluster} omits the marks, so that 0.1.0's command line can read it. */
+    @WireTag(170)
+    record ListSlowBrokers() implements OperatorRequest {}
 
     /** Answered with the receiving broker's {@code QuarantineFiles}. */
     @WireTag(121)

@@ -31,9 +31,9 @@ public sealed interface OperatorResponse {
     record TopicGaps(Map<Integer, OffsetGaps> gapsByPartition) implements OperatorResponse {}
 
     @WireTag(170)
-record SlowBrokers(List<Integer> brokerIds) implements OperatorResponse {}
+    record SlowBrokers(List<Integer> brokerIds) implements OperatorResponse {}
 
-@WireTag(121)
+    @WireTag(121)
     record QuarantineFiles(List<String> fileNames) implements OperatorResponse {}
 
     @WireTag(122)

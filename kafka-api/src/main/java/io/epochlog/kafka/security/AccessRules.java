@@ -56,7 +56,8 @@ public final class AccessRules {
             case OperatorRequest.DescribeCluster _,
                     OperatorRequest.DescribeControllers _,
                     OperatorRequest.DescribeTopic _,
-                    OperatorRequest.DescribeGaps _, OperatorRequest.ListSlowBrokers _,
+                    OperatorRequest.DescribeGaps _,
+                    OperatorRequest.ListSlowBrokers _,
                     OperatorRequest.DescribeReplicas _,
                     OperatorRequest.ListWritablePartitions _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;

@@ -48,11 +48,7 @@ final class NamespaceNetwork implements BeforeEachCallback, AfterEachCallback {
         ClusterSpec spec = layout.withSettings(Map.of("allow.unauthenticated", "true"));
         for (NodeSpec node : layout.listNodes()) {
             spec = spec.withNodeOverrides(
-                    node.id(),
-                    new NodeOverrides(
-                            getAddress(node.id()),
-                            getCommandPrefix(node.id()),
-                            Map.of()));
+                    node.id(), new NodeOverrides(getAddress(node.id()), getCommandPrefix(node.id()), Map.of()));
         }
         return spec;
     }
@@ -73,22 +69,26 @@ final class NamespaceNetwork implements BeforeEachCallback, AfterEachCallback {
     }
 
     /** Also drops {@code percent} of the packets from and to {@code nodeId}, at random. */
-void dropRandomPackets(int nodeId, int percent) {
- for (String field : List.of("saddr", "daddr")) {
-  applyRules("add rule bridge faults forward ip %s %s numgen random mod 100 < %d drop".formatted(field, getAddress(nodeId), percent));
- }
-}
+    void dropRandomPackets(int nodeId, int percent) {
+        for (String field : List.of("saddr", "daddr")) {
+            applyRules("add rule bridge faults forward ip %s %s numgen random mod 100 < %d drop"
+                    .formatted(field, getAddress(nodeId), percent));
+        }
+    }
 
-/** Limits what {@code nodeId} receives, until the end of the test. */
-void limitInboundRate(int nodeId, long bytesPerSecond) {
- ExternalCommand.runChecked("tc -n %s qdisc replace dev port%d root tbf rate %dbps burst 128kb latency 20ms"
-   .formatted(bridgeNamespace, endpointIds.indexOf(nodeId), bytesPerSecond).split(" ", -1));
-}
+    /** Limits what {@code nodeId} receives, until the end of the test. */
+    void limitInboundRate(int nodeId, long bytesPerSecond) {
+        ExternalCommand.runChecked("tc -n %s qdisc replace dev port%d root tbf rate %dbps burst 128kb latency 20ms"
+                .formatted(bridgeNamespace, endpointIds.indexOf(nodeId), bytesPerSecond)
+                .split(" ", -1));
+    }
 
-/** Returns the words that run a command in the namespace of {@code nodeId}. */
-List<String> getCommandPrefix(int nodeId) { return List.of("nsenter", "--net=/run/netns/" + getNamespace(nodeId)); }
+    /** Returns the words that run a command in the namespace of {@code nodeId}. */
+    List<String> getCommandPrefix(int nodeId) {
+        return List.of("nsenter", "--net=/run/netns/" + getNamespace(nodeId));
+    }
 
-void restoreLinks() {
+    void restoreLinks() {
         dropPackets();
     }
 
