@@ -50,6 +50,7 @@ With allocation gone, the profile was the first access to each of a partition's 
 | Heap after a collection, MiB | 130 | 105 | 77 |
 
 - **Kept: prefetch before appends.** A follower first loads the state of all logs of a response in a short loop, so that the misses overlap.
+  With the brokers swapped, a second run had 3.3 against 2.2 for the follower, and 2.6 against 1.8 for the leader.
 - **Rejected: the skeleton's arrival-order index** (`experiments/arrival-order-index`). We expected sequential writes to remove the append's
   miss. The log's ring of row IDs missed instead, and the flush then missed once per batch. An earlier run agreed: 13.3 against 12.6 on the state
   thread. The skeleton links each row to the next, but lookups, truncation and retention need a binary search.
@@ -77,9 +78,11 @@ On one core C2 gets a sixth of the CPU time, and was still busy after a minute. 
 | 3 | Default trap limits | 37.0 | 9.4 | 59.2 | 15.2 | 6,353 |
 | 3 | The bold options | 39.6 | 5.1 | 57.1 | 11.9 | 6,326 |
 | 3 | Both | 40.5 | 4.3 | 56.4 | 9.5 | 7,260 |
+| 4, to 64 s | 0.1.0's | 39.2 | 6.5 | 55.1 | 13.8 | 7,813 |
+| 4 | The bold options | 40.8 | 2.9 | 53.4 | 8.4 | 8,048 |
 
 The bold row is the default. Default trap limits give faster code, but compile for longer, and [lengthened a failover](failover-speed.md).
-Run 2 had a p50 of 46 ms and a p99 of 91 ms. Every other run at this rate had a p99 of 146 ms or more.
+Run 2 had a p50 of 46 ms and a p99 of 91 ms, and run 4 had 48 and 104 ms. Every other run at this rate had a p99 of 146 ms or more.
 
 `AlwaysPreTouch` keeps page faults out of collections: the first under load took 129 ms without it, and 47 to 73 ms with it, in other runs.
 
@@ -88,6 +91,7 @@ Run 2 had a p50 of 46 ms and a p99 of 91 ms. Every other run at this rate had a 
 A checkpoint ran during 78 of every 272 MiB, and so took 40% of the core for 1.7 s. It cannot last longer than the cache's free part takes to fill.
 The cache now has 480 MiB instead of 384, and the initial heap 240 instead of 288, so a checkpoint is spread over 162 MiB and takes 3.2 s.
 The peak RSS was 924 to 969 MiB with the profiler loaded, against 838 before. A restart can replay a quarter more.
+The p99 by second was too noisy to show whether checkpoints still cause peaks.
 
 | Part | µs |
 |---|---|
@@ -99,7 +103,7 @@ The peak RSS was 924 to 969 MiB with the profiler loaded, against 838 before. A 
 | Checking that the segment file exists | 0.3 |
 | Preallocation | 0.3 |
 | The rest | 1.1 |
-| Total; 6.8 to 8.1 in other runs | 7.7 |
+| Total; the threads took 6.1 to 9.5 in other runs | 7.7 |
 
 - **Not built: one system call for several logs' writes.** In C it saved 20 to 65 of about 190 µs per log in seven rounds, or 0.6 µs per message.
   Java would need its own file descriptors and `io_submit`, and the flush would still exceed 4 µs.
@@ -107,7 +111,17 @@ The peak RSS was 924 to 969 MiB with the profiler loaded, against 838 before. A 
 - Preallocation gains no CPU time on this file system: 7.3 without it, and 7.2 and 8.1 with it.
 - The monitors of deleted files take 0.2. These runs were too short for periodic producer snapshots to appear in a profile.
 - With `retention.ms=15000`, nearly every checkpoint creates and deletes segments and snapshots. At 33,333 msg/s the flush then took 11.9,
-  of which producer snapshots 1.3, and the one-core broker stopped serving consumers.
+  of which producer snapshots 1.3, and the one-core broker lost its leaderships.
+
+## Other workloads
+
+- **33,333 msg/s.** Three brokers would write 600 MB/s to a disk that sustains 450, so two ran on tmpfs, with two cores each. The rate held at a p99
+  of 909 ms. The one-core broker was saturated (state thread 14.8, flush 7.0, C2 3.1, WAL 1.6), and the controller twice declared it slow.
+- **`throughput`,** two cores each, two brokers on tmpfs, `retention.ms=3000`: 207 of the offered 307 MB/s. The broker on the disk used 1.25 cores, and
+  had a WAL write in progress 88% of the time. Nothing was changed for it.
+- **The scrub,** looping over 12 logs of 16 KB batches that grew by 50 MB/s, with `storage.scrub.interval.ms` of 18 and 19 s. It read 69 and 55 MB/s,
+  for 0.24 and 0.29 ms of its threads' time per MB. Extrapolated to a full broker's 107 MB/s, that is 3% of a core, or 1.5 to 1.9 µs per message.
+  On `dovecote`'s 1,332 small files it took 2.5 µs for 33 MB/s.
 
 ## Product and skeleton
 
