@@ -1,5 +1,7 @@
 # Pacing Fetch responses
 
+This describes 0.1.0. [The data path](data-path.md) has what replaced it.
+
 ## Problem
 
 On the Dovecote workload each record is delivered to three groups, and a consumer has one or two partitions. Answering at

@@ -4,6 +4,7 @@ import static io.epochlog.server.LoopFixture.runOnLoop;
 import static io.epochlog.server.LoopFixture.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
 import io.epochlog.server.LoopFixture;
@@ -60,6 +61,21 @@ class IoLoopTest {
 
         assertThat(takeNext(events)).isEqualTo("timer");
         running.set(false);
+    }
+
+    /** Each task is submitted after the previous poll has ended, and so waits for the next one. */
+    @Test
+    void pollsOncePerIntervalOfTheBatchingDelay() throws InterruptedException {
+        BatchingDelay delay = new BatchingDelay();
+        delay.setMaxDelayMs(1_000);
+        delay.addExcessCpuNanos(10_000_000_000L);
+        loop.setBatchingDelay(delay);
+        long startNanos = loop.getMonotonicNanos();
+        for (int count = 0; count < 20; count++) {
+            loop.execute(() -> loop.executeAtFlush(() -> events.add("polled")));
+            assertThat(takeNext(events)).isEqualTo("polled");
+        }
+        assertThat(loop.getMonotonicNanos() - startNanos).isGreaterThan(8 * delay.getPollIntervalNanos());
     }
 
     @Test

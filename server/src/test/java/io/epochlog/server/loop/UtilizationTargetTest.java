@@ -1,0 +1,45 @@
+package io.epochlog.server.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.runtime.BatchingDelay;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UtilizationTargetTest {
+    private static final long SAMPLE_NANOS = 50_000_000;
+    private static final long MAX_DELAY_MS = 60;
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "quiet broker,                 1, 20,  30, false,  0",
+        "quiet broker with a scrub,    1, 30, 100, false,  0",
+        "one core below its target,    1, 60,  68, false,  0",
+        "core shared with a flush,     1, 50, 100, false, 60",
+        "two cores below their target, 2, 75, 130, false,  0",
+        "saturated loop on four cores, 4, 90, 120, false, 60",
+        "large requests,               2, 95, 190, true,   0"
+    })
+    void delayConvergesFromEitherBound(
+            String description,
+            int coreCount,
+            int loopPercent,
+            int processPercent,
+            boolean readsLarge,
+            long expectedDelayMs) {
+        for (long initialExcessNanos : new long[] {0, 1_000 * SAMPLE_NANOS}) {
+            BatchingDelay delay = new BatchingDelay();
+            delay.setMaxDelayMs(MAX_DELAY_MS);
+            delay.addExcessCpuNanos(initialExcessNanos);
+            UtilizationTarget target = new UtilizationTarget(coreCount);
+            for (int count = 0; count < 100; count++) {
+                delay.addExcessCpuNanos(target.computeExcessNanos(
+                        SAMPLE_NANOS,
+                        SAMPLE_NANOS * loopPercent / 100,
+                        SAMPLE_NANOS * processPercent / 100,
+                        readsLarge));
+            }
+            assertThat(delay.getFetchDelayMs()).as(description).isEqualTo(expectedDelayMs);
+        }
+    }
+}
