@@ -23,6 +23,7 @@ class ReassignmentThrottleTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, 4, NodeSettings.FIXED_LEADERS);
     private final PartitionId partitionId = new PartitionId(new UUID(1, 1), 0);
+    private long startMs;
 
     @BeforeEach
     void startReassignment() {
@@ -40,13 +41,24 @@ class ReassignmentThrottleTest {
         simulation.runUntil(() -> cluster.findBroker(0).findLog(partitionId).getSizeBytes() > 100_000, 300_000);
         producer.setStopped(true);
         sendRequest(new ControllerRequest.SetReassignmentThrottle(BYTES_PER_SECOND));
+        startMs = simulation.getNowMs();
         sendRequest(new ControllerRequest.Reassign(partitionId, List.of(0, 1, 3)));
     }
 
     @Test
     void copiesAtTheThrottleUntilItIsRaised() {
-        simulation.runForMs(20_000);
-        assertThat(cluster.getCount(SENT_BYTES)).isBetween(18 * BYTES_PER_SECOND, 23 * BYTES_PER_SECOND);
+        // A batch is sent whole and can be several seconds of the rate, so the limit applies to the bytes before each
+        // read.
+        for (int step = 0; step < 20_000; step++) {
+            long earlierBytes = cluster.getCount(SENT_BYTES);
+            simulation.runForMs(1);
+            if (cluster.getCount(SENT_BYTES) > earlierBytes) {
+                assertThat(earlierBytes)
+                        .isLessThanOrEqualTo((simulation.getNowMs() - startMs) * BYTES_PER_SECOND / 1_000);
+                assertThat(cluster.getCount(SENT_BYTES) - earlierBytes).isLessThan(5 * BYTES_PER_SECOND);
+            }
+        }
+        assertThat(cluster.getCount(SENT_BYTES)).isGreaterThanOrEqualTo(18 * BYTES_PER_SECOND);
 
         sendRequest(new ControllerRequest.SetReassignmentThrottle(1 << 20));
         simulation.runForMs(1_000);

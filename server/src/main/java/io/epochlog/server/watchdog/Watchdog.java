@@ -4,8 +4,10 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.netty.channel.Channel;
 import java.io.BufferedWriter;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -68,10 +70,17 @@ public final class Watchdog {
                         "-XX:-UsePerfData",
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
-                        System.getProperty("java.class.path"),
+                        Path.of(URI.create(WatchdogProcess.class
+                                        .getProtectionDomain()
+                                        .getCodeSource()
+                                        .getLocation()
+                                        .toString()))
+                                .toString(),
                         WatchdogProcess.class.getName(),
                         Long.toString(ProcessHandle.current().pid()),
                         Integer.toString(kafkaPort))
+                // It outlives the broker, and must not keep the data volume from being unmounted.
+                .directory(new File("/"))
                 .redirectErrorStream(true);
     }
 

@@ -83,6 +83,10 @@ public final class ClusterControl {
     /** Starts a stopped broker and waits for its registration. */
     public void startBroker(int brokerId) {
         fixture.getCluster().startNode(brokerId);
+        waitForRegistration(brokerId);
+    }
+
+    void waitForRegistration(int brokerId) {
         waitUntil("broker " + brokerId + " is live", () -> {
             CommandResult result = runCommand("broker", "list", "--json");
             return result.exitCode() == 0

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.systemtests.fixture.ClusterFixture;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
@@ -17,11 +18,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ControllerGrowthTest {
     private static final int DEAD_CONTROLLER_ID = 1000;
     private static final int DEAD_BROKER_ID = 0;
+    private static final Duration RESTART_LIMIT = Duration.ofSeconds(15);
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
     private final ClusterControl control = new ClusterControl(fixture);
+    private long restartNanos;
 
     @Test
     void namesDeadControllerThatTwoOthersWaitFor() {
@@ -69,9 +72,15 @@ class ControllerGrowthTest {
             control.waitForPreferredLeaders(load.getTopic());
             cluster.waitUntilHealthy();
 
-            load.assertRecovery(
-                    "restart without one controller and one broker",
-                    () -> restartAllExcept(Set.of(DEAD_CONTROLLER_ID, DEAD_BROKER_ID)));
+            // P5 bounds the election, which is possible once the brokers have registered. The whole restart has its own
+            // limit.
+            load.assertRecovery("restart without one controller and one broker", () -> {
+                restartAllExcept(Set.of(DEAD_CONTROLLER_ID, DEAD_BROKER_ID));
+                List.of(1, 2).forEach(control::waitForRegistration);
+                assertThat(Duration.ofNanos(System.nanoTime() - restartNanos).plus(VerifiedLoad.STALL_LIMIT))
+                        .as("latest time from the restart until writes")
+                        .isLessThanOrEqualTo(RESTART_LIMIT);
+            });
             load.assertFailover("replacement of the dead controller", () -> {
                 cluster.wipeDisk(DEAD_CONTROLLER_ID);
                 cluster.startCluster();
@@ -85,6 +94,7 @@ class ControllerGrowthTest {
                 .map(NodeSpec::id)
                 .toList();
         control.killTogether(nodeIds);
+        restartNanos = System.nanoTime();
         nodeIds.stream().filter(id -> !deadIds.contains(id)).parallel().forEach(fixture.getCluster()::startNode);
     }
 }
