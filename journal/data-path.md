@@ -39,11 +39,13 @@ Light clients, single runs, on 10 cores of a machine whose other cores had a loa
 | One core, `dovecote` | p99 102, 88; 47.6 µs | |
 | One core, 33,333 msg/s, tmpfs, two runs | p99 967; 1,753. The rate held | |
 | One core, `fleet-slice`, two runs; the clients' send delay was over 20 ms | p99 750; 1,081, 655 | |
+| The same on tmpfs, with less other load, consecutive runs | p99 229; 49.5 µs | 8,094; 59.6 µs |
 | `throughput`, tmpfs, 8 s, before large reads ended the delay | 251,000 msg/s, p99 5,472 | 253,000, 2,277 |
 | The same after that change | 300,000 (all that was offered), p99 35 | 226,000, 6,947 |
 | `overload` at 6,000 msg/s with 3 s at 24 times that, tmpfs | p99 3,637; RSS 1,014 MiB | 3,801; 1,032 |
 
-The machine's load changed between those runs, so the `throughput` pair does not measure that change alone.
+The machine's load changed between those runs, so the `throughput` pair does not measure that change alone. In the `throughput` and
+`overload` rows, 0.1.0 was driven by its own benchmark, which uses KIP-848 groups and another assignment.
 
 ## Where the time goes
 
