@@ -85,7 +85,21 @@ final class LineageTruncation implements Role {
             context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
         } else if (divergence.equals(log.getEndPosition())) {
             completeWhenDurable();
+        } else if (divergence.offset() < log.getLogStartOffset() && state.replicas().contains(context.identity().brokerId())) {
+            // P4: this log is about to lead, and must still recognize retries of deleted batches.
+            log.createSnapshotBelowStart(divergence.offset(), () -> closed, snapshot -> {
+                if (snapshot == null) {
+                    handleDivergence(null);
+                } else {
+                    truncateLog(divergence, snapshot);
+                }
+            });
         } else {
+            truncateLog(divergence, createEmptyLog(divergence.offset()));
+        }
+    }
+
+    private void truncateLog(LogPosition divergence, LogSnapshot replacement) {
             LOG.info(
                     "Truncating partition={} from {} to {}, where it leaves the lineage of {}",
                     log.getPartitionId(),
@@ -94,14 +108,10 @@ final class LineageTruncation implements Role {
                     state.lastStart());
             context.metrics().truncations.increment();
             context.metrics().committedTruncations.add(divergence.offset() < log.getHighWatermark() ? 1 : 0);
-            replica.truncateLog(divergence, state, createEmptyLog(divergence.offset()), this::completeWhenDurable);
-        }
+            replica.truncateLog(divergence, state, replacement, this::completeWhenDurable);
     }
 
-    /**
-     * Keeps the history below {@code offset}, so that consumers are still told their exact divergence if retention has passed it.
-     * The producer state as of that offset no longer exists.
-     */
+    /** Replaces only a log that is about to be deleted, and so needs no producer state. */
     private LogSnapshot createEmptyLog(long offset) {
         return new LogSnapshot(
                 offset, log.getEpochHistory().listEntriesBelow(offset), LogSnapshot.EMPTY.producerState());

@@ -142,6 +142,12 @@ public interface PartitionLog {
     void createSnapshot(Consumer<@Nullable LogSnapshot> callback);
 
     /**
+     * Derives the state as of {@code offset}, a batch boundary below the log start, without the producer state if that is
+     * damaged. The callback must install the result, which is null after a transient failure or if {@code canceled} is true.
+     */
+    void createSnapshotBelowStart(long offset, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback);
+
+    /**
      * Copies the producer file of {@code snapshot} from {@code source}, the replica that created it. A snapshot with such a
      * file can be installed only in the form that {@code callback} gets, and the callback must install it. The result is
      * null after a failure, or if {@code canceled} has become true.

@@ -58,7 +58,17 @@ final class SnapshotCapture {
      */
     LogSnapshot rewindSnapshot(SegmentReader reader, ProducerRunWriter writer, LogSnapshot later)
             throws IOException, DamagedDataException {
-        long offset = findBaseOffset(reader);
+        return rewindSnapshotTo(reader, writer, later, findBaseOffset(reader));
+    }
+
+    /** Keeps each producer's batches below {@code offset} that are among its last five, which are all that it can retry. */
+    LogSnapshot createSnapshotBelowStart(SegmentReader reader, ProducerRunWriter writer, long offset)
+            throws IOException, DamagedDataException {
+        return rewindSnapshotTo(reader, writer, createSnapshot(reader, writer), offset);
+    }
+
+    private LogSnapshot rewindSnapshotTo(SegmentReader reader, ProducerRunWriter writer, LogSnapshot later, long offset)
+            throws IOException, DamagedDataException {
         ProducerCursor laterEntries = new ProducerMergeCursor(
                 reader.getDisk(), partitionId, later.toProducerSnapshot().listRuns(), List.of());
         ProducerCursor entries = () -> {

@@ -313,6 +313,31 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public void createSnapshotBelowStart(long offset, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback) {
+        checkNotDeleted();
+        SnapshotCapture capture = new SnapshotCapture(log);
+        long generation = log.getGeneration();
+        Consumer<LogSnapshot> onSuccess = snapshot -> {
+            if (canceled.getAsBoolean() || generation != log.getGeneration()) {
+                journal.getProducerFiles().deleteFile(partitionId, snapshot.producerFile());
+                callback.accept(null);
+            } else {
+                callback.accept(snapshot);
+            }
+        };
+        LogSnapshot withoutProducers = new LogSnapshot(offset, log.getHistory().listEntriesBelow(offset), LogSnapshot.EMPTY.producerState());
+        journal.getProducerFiles().writeInBackground(partitionId,
+                (reader, writer) -> capture.createSnapshotBelowStart(reader, writer, offset),
+                LogSnapshot::producerFile, onSuccess, damage -> {
+                    if (damage == null) {
+                        callback.accept(null);
+                    } else {
+                        onSuccess.accept(withoutProducers);
+                    }
+                });
+    }
+
+    @Override
     public void downloadSnapshot(
             LogSnapshot snapshot,
             RepairSource source,

@@ -13,6 +13,7 @@ import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,26 @@ final class ForcedElectionScenarioTest {
                 .containsOnly("offsets=[" + 2 * GAP_END + "]");
         assertThat(scenario.getState().getGaps().countRecords(0, scenario.getHighWatermark(A)))
                 .isEqualTo(4);
+    }
+
+    @Test
+    void leaderThatTruncatesBelowItsLogStartRecognizesRetries() {
+        ClusterScenario deleted = new ClusterScenario();
+        MemoryRecords batch = KafkaTestClient.createBatch(77, 0, 3);
+        String originalResult = deleted.connectClient(A).produceBatch(0, batch);
+        deleted.awaitLog("1:[0,3)", A, B, C);
+        deleted.getNode(C).kill();
+        deleted.commitRecords(A, 5);
+        deleted.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
+        deleted.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, deleted.getState().epoch(), 6));
+        deleted.commitRecords(A, 1);
+        assertThat(deleted.getLog(A).getLogStartOffset()).isEqualTo(6);
+
+        deleted.forceElection(2, C, A, B);
+        deleted.forceElection(3, A, C);
+        deleted.recoverBrokers(B, C);
+
+        assertThat(deleted.connectClient(A).produceBatch(0, batch)).isEqualTo(originalResult);
     }
 
     @Test
