@@ -4,6 +4,8 @@ import io.epochlog.runtime.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Finds the intact batches in the bytes of damaged chunks. A batch's CRC omits its base offset, and a record's value can
@@ -32,6 +34,35 @@ final class ChunkSalvage {
         return runs.isEmpty()
                 || runs.getFirst().position() != SegmentChunks.HEADER_BYTES
                 || runs.getFirst().endPosition() != SegmentChunks.findContentEnd(bytes);
+    }
+
+    /** Returns the offset of the first batch in {@code bytes} if the next batch's header confirms it, or else -1. */
+    static long findConfirmedStartOffset(ByteBuffer bytes) {
+        int position = SegmentChunks.HEADER_BYTES;
+        if (!BatchHeader.isIntactBatch(bytes, position)) {
+            return -1;
+        }
+        int nextPosition = position + BatchHeader.getBatchSize(bytes, position);
+        return nextPosition + BatchHeader.SIZE_BYTES <= Math.min(bytes.limit(), SegmentChunks.findContentEnd(bytes))
+                        && BatchHeader.getBaseOffset(bytes, nextPosition) == BatchHeader.getEndOffset(bytes, position)
+                ? BatchHeader.getBaseOffset(bytes, position)
+                : -1;
+    }
+
+    /** Maps the position of each chunk in {@code bytes} to whether it has a damaged batch; false from an unreadable header on. */
+    static NavigableMap<Integer, Boolean> classifyChunks(ByteBuffer bytes) {
+        NavigableMap<Integer, Boolean> damageByPosition = new TreeMap<>();
+        for (int position = 0; position < bytes.limit(); ) {
+            ByteBuffer chunk = bytes.slice(position, bytes.limit() - position);
+            if (SegmentChunks.findContentEnd(chunk) < 0) {
+                damageByPosition.put(position, false);
+                break;
+            }
+            chunk.limit(Math.min(chunk.limit(), SegmentChunks.getChunkSize(SegmentChunks.readPayloadBytes(chunk))));
+            damageByPosition.put(position, hasDamagedBatch(chunk));
+            position += chunk.limit();
+        }
+        return damageByPosition;
     }
 
     private List<ByteBuffer> selectBatches() {
@@ -99,6 +130,19 @@ final class ChunkSalvage {
                 || run.baseOffset() == previous.endOffset()
                 || endsRange
                 || nextHeaderAgrees
-                || previousHeaderAgrees;
+                || previousHeaderAgrees
+                || followsDamagedBatch(previous, run);
+    }
+
+    /** Returns whether a header after {@code previous} describes a batch that ends at both the position and the offset of {@code run}. */
+    private boolean followsDamagedBatch(Run previous, Run run) {
+        for (int position = run.position() - BatchHeader.SIZE_BYTES; position >= previous.endPosition(); position--) {
+            if (BatchHeader.getBatchSize(bytes, position) == run.position() - position
+                    && BatchHeader.getBaseOffset(bytes, position) >= previous.endOffset()
+                    && BatchHeader.getEndOffset(bytes, position) == run.baseOffset()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

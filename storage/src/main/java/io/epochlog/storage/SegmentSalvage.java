@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the intact batches of one range of a segment, also from damaged chunks. Confined to a reader thread; blocks. */
@@ -87,15 +89,20 @@ final class SegmentSalvage {
             // Without an index entry, the bounds of a file's first and last chunk are known only from an unsliced
             // segment.
             OffsetRange range = segment.truncated()
-                    ? new OffsetRange(chunk.baseOffset(), chunk.endOffset())
+                    ? new OffsetRange(findStartOffset(chunk, bytes), chunk.endOffset())
                     : new OffsetRange(
                             Math.max(chunk.baseOffset(), segment.baseOffset()),
                             Math.min(chunk.endOffset(), segment.endOffset()));
             List<ByteBuffer> found = ChunkSalvage.findBatches(bytes, range);
-            BatchCopy.Evidence evidence =
-                    isDamageLocated(chunk, bytes, found) ? BatchCopy.Evidence.SALVAGED : BatchCopy.Evidence.UNEXPLAINED;
-            found.forEach(batch -> addBatch(batch, estimateAppendTimes(chunk), evidence));
+            Predicate<ByteBuffer> isLocated = locateDamage(chunk, bytes, found);
+            found.forEach(batch -> addBatch(batch, estimateAppendTimes(chunk), isLocated.test(batch) ? BatchCopy.Evidence.SALVAGED : BatchCopy.Evidence.UNEXPLAINED));
         }
+    }
+
+    /** A rebuilt index gives a damaged first chunk the base offset 0, which is only a lower bound. */
+    private long findStartOffset(SegmentIndex.Entry chunk, ByteBuffer bytes) {
+        long offset = chunk.isUnreadable() && chunk.position() == 0 ? ChunkSalvage.findConfirmedStartOffset(bytes) : -1;
+        return offset > chunk.baseOffset() && offset <= segment.baseOffset() ? offset : chunk.baseOffset();
     }
 
     /** Other damage in a batch can look like one flipped bit, so another replica must confirm the corrected batch. */
@@ -112,12 +119,17 @@ final class SegmentSalvage {
         }
     }
 
-    /** Tells a damaged chunk of this log from a chunk of another log, whose batches are intact unless it is cut off. */
-    private boolean isDamageLocated(SegmentIndex.Entry chunk, ByteBuffer bytes, List<ByteBuffer> found) {
-        return ChunkSalvage.hasDamagedBatch(bytes)
-                && (chunk.isUnreadable()
-                        ? SegmentChunks.findContentEnd(bytes) >= 0
-                        : matchesIndex(chunk, bytes, found));
+    /**
+     * Tells batches in a damaged chunk of this log from those in a chunk of another log, which are all intact unless it is
+     * cut off. A rebuilt index has one entry for adjacent damaged chunks, and damage in one is no evidence for another.
+     */
+    private Predicate<ByteBuffer> locateDamage(SegmentIndex.Entry chunk, ByteBuffer bytes, List<ByteBuffer> found) {
+        if (!chunk.isUnreadable()) {
+            boolean located = ChunkSalvage.hasDamagedBatch(bytes) && matchesIndex(chunk, bytes, found);
+            return _ -> located;
+        }
+        NavigableMap<Integer, Boolean> damageByPosition = ChunkSalvage.classifyChunks(bytes);
+        return batch -> Objects.requireNonNull(damageByPosition.floorEntry(batch.arrayOffset())).getValue();
     }
 
     /** Returns whether the size, timestamps and producer fields in the index, which has its own checksums, fit {@code found}. */

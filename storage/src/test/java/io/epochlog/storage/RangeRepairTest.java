@@ -79,6 +79,29 @@ class RangeRepairTest {
         replicas.awaitIntactLogs();
     }
 
+    /** A rebuilt index merges adjacent damaged chunks, and earlier repairs slice the segment. */
+    @Test
+    void repairsAdjacentChunksWithoutIndexFromTheOnlyCopyOfEachBatch() throws IOException {
+        for (int seed = 0; seed < 60; seed++) {
+            ReplicatedStores damaged = ReplicatedStores.createCheckpointed(seed, BATCH_COUNT);
+            Random random = new Random(seed);
+            damaged.unreachableIndexes.add(2);
+            for (int offset = 0; offset < BATCH_COUNT; offset++) {
+                int index = random.nextInt(5);
+                if (index < 2) {
+                    damaged.flipTwoBits(index, offset, VALUE_BIT);
+                }
+            }
+            for (int index = 0; index < 2; index++) {
+                deleteFiles(damaged.getStore(index), ".index");
+                damaged.restartStore(index);
+            }
+
+            damaged.awaitIntactLog(0);
+            damaged.awaitIntactLog(1);
+        }
+    }
+
     @Test
     void repairsChunkHeaderWithoutAnotherReplica() throws IOException {
         int headerBytes = replicas.findBatch(0, 0, ".segment").position();
