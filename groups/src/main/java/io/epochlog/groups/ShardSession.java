@@ -171,6 +171,7 @@ final class ShardSession {
                         leader.getPartitionId().index(),
                         offset,
                         result);
+                leader.reportUnreadableLog();
                 close("a read failed");
                 return;
             }

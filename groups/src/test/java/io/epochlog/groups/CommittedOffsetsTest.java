@@ -101,6 +101,7 @@ class CommittedOffsetsTest {
         fixture.log.readsFail = true;
         fixture.failOver();
         assertThat(client.fetchGroup(9, 0).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(fixture.leader.unreadableLogReported).isTrue();
         fixture.log.readsFail = false;
         assertThat(client.fetchOffsets(0)).containsExactly(100L);
     }

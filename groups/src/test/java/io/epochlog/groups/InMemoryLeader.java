@@ -20,6 +20,7 @@ final class InMemoryLeader {
     final PartitionLeader adapter = PartialFakes.adaptTo(PartitionLeader.class, this);
     boolean commitsSuspended;
     boolean confirmed = true;
+    boolean unreadableLogReported;
 
     /** Returns the status with which the next append fails, or null. */
     Supplier<AppendResult.Status> appendFault = () -> null;
@@ -35,6 +36,10 @@ final class InMemoryLeader {
         this.loop = loop;
         this.partitionId = partitionId;
         this.log = log;
+    }
+
+    public void reportUnreadableLog() {
+        unreadableLogReported = true;
     }
 
     void setServing(boolean newServing) {

@@ -30,6 +30,7 @@ final class Leader implements Role, PartitionLeader {
     private static final long FENCING_DELAY_MS = 20;
 
     private static final long EPOCH_REQUEST_INTERVAL_MS = 1_000;
+    private static final long REPAIR_TIMEOUT_MS = 5_000;
     private static final LeaderListener[] NO_LISTENERS = {};
 
     private final LeaderSet leaderSet;
@@ -53,6 +54,7 @@ final class Leader implements Role, PartitionLeader {
     private long minLogStartOffset;
     private OffsetGaps gaps = OffsetGaps.NONE;
     private long nextEpochRequestMs;
+    private long repairDeadlineMs = Long.MAX_VALUE;
     private boolean started;
     private boolean epochCommitted;
     private boolean confirmed = true;
@@ -195,6 +197,16 @@ final class Leader implements Role, PartitionLeader {
         if (epochCommitted && !ended && nowMs >= nextEpochRequestMs) {
             nextEpochRequestMs = nowMs + EPOCH_REQUEST_INTERVAL_MS;
             context.proposals().sendOnce(new PartitionProposal.IncrementEpoch(getPartitionId(), epoch));
+        }
+    }
+
+    @Override
+    public void reportUnreadableLog() {
+        long nowMs = context.clock().getActiveMs();
+        repairDeadlineMs = Math.min(repairDeadlineMs, nowMs + REPAIR_TIMEOUT_MS);
+        if (!ended && nowMs >= repairDeadlineMs) {
+            repairDeadlineMs = Long.MAX_VALUE;
+            context.proposals().sendOnce(new PartitionProposal.HandOver(getPartitionId(), epoch, false));
         }
     }
 

@@ -103,4 +103,10 @@ public interface PartitionLeader {
 
     /** Asks the controller for a new epoch with the same leader, at most once a second. Requires a gap. */
     void requestNextEpoch();
+
+    /**
+     * Asks for another leader if such reports continue for longer than a repair takes. No replica can repair batches below
+     * its own log start, which this one may have missed, but it needs none of them to lead.
+     */
+    void reportUnreadableLog();
 }

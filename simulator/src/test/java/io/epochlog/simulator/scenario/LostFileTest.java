@@ -58,6 +58,16 @@ final class LostFileTest {
     }
 
     @Test
+    void leaderWhoseLogStaysUnreadableHandsOver() {
+        scenario.getBroker(A).runtime().loop().repeatEveryMs(100, scenario.getBroker(A).node().getReplicas().findLeader(Scenario.PARTITION_ID)::reportUnreadableLog);
+
+        scenario.runForMs(4_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(A);
+        scenario.runForMs(2_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(B);
+    }
+
+    @Test
     void brokerThatCannotCheckpointStopsLeadingAndIsNotReady() throws IOException {
         blockCheckpointsUntilBacklogged();
         long startMs = scenario.simulation.getNowMs();
