@@ -75,7 +75,10 @@ final class ActiveController {
         queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
         detector = new FailureDetector(
                 runtime, settings.failureDetection(), committedState, queue.createTrigger(this::updateLiveness));
-        LeaderElections elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
+        LeaderElections elections = new LeaderElections(
+                metrics,
+                brokerId -> detector.isSuspect(brokerId) || detector.hasJustHandedOver(brokerId),
+                detector::isDiskFull);
         reassignments = new Reassignments(metrics, elections);
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
         recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());

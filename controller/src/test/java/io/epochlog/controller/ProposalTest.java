@@ -90,6 +90,17 @@ class ProposalTest {
     }
 
     @Test
+    void drainsToBrokerThatHandedOverOnlyOnceItsSuccessorCouldRemoveIt() {
+        cluster.sendRequest(new ControllerRequest.SetDraining(2, true));
+        cluster.sendRequest(new ControllerRequest.SetDraining(3, true));
+        sendProposal(1, new PartitionProposal.HandOver(partitionId, 0, false));
+        cluster.runForMs(4_000);
+        assertThat(getState().leader()).isEqualTo(B);
+        cluster.runForMs(2_000);
+        assertThat(getState().leader()).isEqualTo(A);
+    }
+
+    @Test
     void letsAnyReplicaLeadBeforeTheFirstStart() {
         cluster.brokers.values().forEach(broker -> broker.startsEpochs = false);
         cluster.killBrokers(3);

@@ -85,7 +85,8 @@ final class LineageTruncation implements Role {
             context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
         } else if (divergence.equals(log.getEndPosition())) {
             completeWhenDurable();
-        } else if (divergence.offset() < log.getLogStartOffset() && state.replicas().contains(context.identity().brokerId())) {
+        } else if (divergence.offset() < log.getLogStartOffset()
+                && state.replicas().contains(context.identity().brokerId())) {
             // P4: this log is about to lead, and must still recognize retries of deleted batches.
             log.createSnapshotBelowStart(divergence.offset(), () -> closed, snapshot -> {
                 if (snapshot == null) {
@@ -100,15 +101,15 @@ final class LineageTruncation implements Role {
     }
 
     private void truncateLog(LogPosition divergence, LogSnapshot replacement) {
-            LOG.info(
-                    "Truncating partition={} from {} to {}, where it leaves the lineage of {}",
-                    log.getPartitionId(),
-                    log.getEndPosition(),
-                    divergence,
-                    state.lastStart());
-            context.metrics().truncations.increment();
-            context.metrics().committedTruncations.add(divergence.offset() < log.getHighWatermark() ? 1 : 0);
-            replica.truncateLog(divergence, state, replacement, this::completeWhenDurable);
+        LOG.info(
+                "Truncating partition={} from {} to {}, where it leaves the lineage of {}",
+                log.getPartitionId(),
+                log.getEndPosition(),
+                divergence,
+                state.lastStart());
+        context.metrics().truncations.increment();
+        context.metrics().committedTruncations.add(divergence.offset() < log.getHighWatermark() ? 1 : 0);
+        replica.truncateLog(divergence, state, replacement, this::completeWhenDurable);
     }
 
     /** Replaces only a log that is about to be deleted, and so needs no producer state. */

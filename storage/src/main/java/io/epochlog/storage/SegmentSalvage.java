@@ -95,7 +95,10 @@ final class SegmentSalvage {
                             Math.min(chunk.endOffset(), segment.endOffset()));
             List<ByteBuffer> found = ChunkSalvage.findBatches(bytes, range);
             Predicate<ByteBuffer> isLocated = locateDamage(chunk, bytes, found);
-            found.forEach(batch -> addBatch(batch, estimateAppendTimes(chunk), isLocated.test(batch) ? BatchCopy.Evidence.SALVAGED : BatchCopy.Evidence.UNEXPLAINED));
+            found.forEach(batch -> addBatch(
+                    batch,
+                    estimateAppendTimes(chunk),
+                    isLocated.test(batch) ? BatchCopy.Evidence.SALVAGED : BatchCopy.Evidence.UNEXPLAINED));
         }
     }
 
@@ -129,7 +132,8 @@ final class SegmentSalvage {
             return _ -> located;
         }
         NavigableMap<Integer, Boolean> damageByPosition = ChunkSalvage.classifyChunks(bytes);
-        return batch -> Objects.requireNonNull(damageByPosition.floorEntry(batch.arrayOffset())).getValue();
+        return batch -> Objects.requireNonNull(damageByPosition.floorEntry(batch.arrayOffset()))
+                .getValue();
     }
 
     /** Returns whether the size, timestamps and producer fields in the index, which has its own checksums, fit {@code found}. */

@@ -313,7 +313,8 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void createSnapshotBelowStart(long offset, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback) {
+    public void createSnapshotBelowStart(
+            long offset, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback) {
         checkNotDeleted();
         SnapshotCapture capture = new SnapshotCapture(log);
         long generation = log.getGeneration();
@@ -325,16 +326,21 @@ final class WalPartitionLog implements PartitionLog {
                 callback.accept(snapshot);
             }
         };
-        LogSnapshot withoutProducers = new LogSnapshot(offset, log.getHistory().listEntriesBelow(offset), LogSnapshot.EMPTY.producerState());
-        journal.getProducerFiles().writeInBackground(partitionId,
-                (reader, writer) -> capture.createSnapshotBelowStart(reader, writer, offset),
-                LogSnapshot::producerFile, onSuccess, damage -> {
-                    if (damage == null) {
-                        callback.accept(null);
-                    } else {
-                        onSuccess.accept(withoutProducers);
-                    }
-                });
+        LogSnapshot withoutProducers =
+                new LogSnapshot(offset, log.getHistory().listEntriesBelow(offset), LogSnapshot.EMPTY.producerState());
+        journal.getProducerFiles()
+                .writeInBackground(
+                        partitionId,
+                        (reader, writer) -> capture.createSnapshotBelowStart(reader, writer, offset),
+                        LogSnapshot::producerFile,
+                        onSuccess,
+                        damage -> {
+                            if (damage == null) {
+                                callback.accept(null);
+                            } else {
+                                onSuccess.accept(withoutProducers);
+                            }
+                        });
     }
 
     @Override

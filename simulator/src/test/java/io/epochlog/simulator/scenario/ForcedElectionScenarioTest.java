@@ -122,7 +122,10 @@ final class ForcedElectionScenarioTest {
         deleted.getNode(C).kill();
         deleted.commitRecords(A, 5);
         deleted.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
-        deleted.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, deleted.getState().epoch(), 6));
+        deleted.callController(
+                A,
+                new ControllerRequest.DeleteRecords(
+                        Scenario.PARTITION_ID, deleted.getState().epoch(), 6));
         deleted.commitRecords(A, 1);
         assertThat(deleted.getLog(A).getLogStartOffset()).isEqualTo(6);
 

@@ -59,7 +59,13 @@ final class LostFileTest {
 
     @Test
     void leaderWhoseLogStaysUnreadableHandsOver() {
-        scenario.getBroker(A).runtime().loop().repeatEveryMs(100, scenario.getBroker(A).node().getReplicas().findLeader(Scenario.PARTITION_ID)::reportUnreadableLog);
+        scenario.getBroker(A)
+                .runtime()
+                .loop()
+                .repeatEveryMs(
+                        100,
+                        scenario.getBroker(A).node().getReplicas().findLeader(Scenario.PARTITION_ID)
+                                ::reportUnreadableLog);
 
         scenario.runForMs(4_000);
         assertThat(scenario.getLeaderId()).isEqualTo(A);
