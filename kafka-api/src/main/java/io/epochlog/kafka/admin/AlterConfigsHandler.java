@@ -41,17 +41,20 @@ public final class AlterConfigsHandler {
     /** Replaces all of a resource's settings. */
     public void handleAlterConfigs(Exchange exchange, AlterConfigsRequestData request) {
         alterConfigs(
+                exchange,
                 LegacyAlterConfigs.convertRequest(request),
                 response -> exchange.sendResponse(LegacyAlterConfigs.convertResponse(response)));
     }
 
     public void handleIncrementalAlterConfigs(Exchange exchange, IncrementalAlterConfigsRequestData request) {
-        alterConfigs(request, exchange::sendResponse);
+        alterConfigs(exchange, request, exchange::sendResponse);
     }
 
     private void alterConfigs(
-            IncrementalAlterConfigsRequestData request, Consumer<IncrementalAlterConfigsResponseData> callback) {
-        context.refresher().refreshImage(imageCurrent -> {
+            Exchange exchange,
+            IncrementalAlterConfigsRequestData request,
+            Consumer<IncrementalAlterConfigsResponseData> callback) {
+        context.refreshImageIfAwaited(exchange, imageCurrent -> {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
             var entries = new DuplicateEntries<>(

@@ -34,7 +34,7 @@ public final class DeleteRecordsHandler {
     }
 
     public void handleRequest(Exchange exchange, DeleteRecordsRequestData request) {
-        context.refresher().refreshImage(_ -> {
+        context.refreshImageIfAwaited(exchange, _ -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(

@@ -72,7 +72,7 @@ public final class TopicAdminHandler {
                 : request.topicNames().stream()
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
-        context.refresher().refreshImage(imageCurrent -> {
+        context.refreshImageIfAwaited(exchange, imageCurrent -> {
             DeleteTopicsResponseData response = new DeleteTopicsResponseData()
                     .setResponses(
                             new DeletableTopicResultCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));

@@ -32,6 +32,18 @@ public record BrokerContext(
         return runtime.loop();
     }
 
+    /**
+     * Refreshes the image for a request that can delete data, and drops the request if its client has disconnected by then.
+     * A broker that was paused reads requests that have timed out, and their topic's name may belong to a new topic.
+     */
+    public void refreshImageIfAwaited(Exchange exchange, Consumer<Boolean> callback) {
+        refresher.refreshImage(imageCurrent -> {
+            if (!exchange.getSession().isClosed()) {
+                callback.accept(imageCurrent);
+            }
+        });
+    }
+
     public MetadataImage getImage() {
         return controller.getImage();
     }

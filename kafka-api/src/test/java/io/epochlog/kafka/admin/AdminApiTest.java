@@ -127,6 +127,15 @@ class AdminApiTest {
     }
 
     @Test
+    void dropsDeletionWhoseClientHasDisconnected() {
+        client.sendRequest(new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicState().setName("events"))));
+        client.close();
+        cluster.simulation.runForMs(1_000);
+
+        assertThat(cluster.controller.image.findTopic("events")).isNotNull();
+    }
+
+    @Test
     void protectsInternalTopic() {
         assertThat(createTopic(client, createTopicSpec(Topic.OFFSETS_TOPIC_NAME), 7)
                         .errorCode())
