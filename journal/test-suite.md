@@ -81,3 +81,14 @@ run on two idle cores. The guess that idle waits dominate was wrong: the suite i
 `RollingUpgradeTest` runs the real 0.1.0. Upgrade, rollback and finalization stalled clients for at most 0.4 s in its first run. After finalization, a 0.1.0 broker
 refuses to start, but with its message for foreign files, which suggests an empty directory. A 0.1.0 controller did not refuse: it joined the quorum and never became ready.
 The test does not yet assert that refusal.
+
+## First complete run
+
+`.ci/run` on 22 loaded cores took 15:18 for 1,868 tests, of which four failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `CampaignTest`, seed 286 | With a short return delay, a leader without followers got its partition back before its successor had shrunk the ISR | Product: 5 s without a return after a hand-over |
+| `FullFileSystemTest` | The watchdog outlived its broker, in a working directory on the data volume | Product: it starts in `/` |
+| `ReassignmentThrottleTest` | The throttle was exact (39,447 bytes after 19.55 s), but the next batch had 8,715 bytes and the test allowed 6,000 | Test: checks the bytes before every read |
+| `ControllerGrowthTest` | 5.5 s against 5 s, of which 2 s were quorum formation at a load average of 113 | Test: 5 s from the registrations, as in the other recovery tests, and 15 s from the restart |
