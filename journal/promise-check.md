@@ -406,3 +406,89 @@ damaged. The product stops there by design. Deleting automatically would also re
 | 1,735 from 3,000,001 | 3ef12ae6, with all fixes | 0 |
 
 Wrong guess: that deleting the archive `0.1.0.zip` weakened `DataCompatibilityTest`. Its checkpoint format was never released.
+
+## Check of the new data path, storage format and quorum
+
+A model that wrote none of the changes since 38ac481 recorded these histories. It wrote the fixes below, which have had no second reader.
+
+Three clusters on separate virtual machines got the same faults. Each had five controllers of one core, four brokers of two and a client
+of eight; traffic passed through tunnels that use those cores. A had default settings, 120 partitions and 5,000 records a second, and C had
+400 and 12,000. B had 6 partitions, 5,000 records a second with `linger.ms=200`, large batches from 4 KiB, segments of 1 MiB and a checkpoint
+every 2 MiB, about two a second. An expiring topic ran beside each. Round 1 ran 610b75f7, and round 2 ran 86b035a3, with fixes 1 to 5.
+
+| Promise | Check |
+|---|---|
+| P1 to P5, commits, F1 | The history, and `cluster verify` |
+| Metadata, R13, R16 | The history: without a quorum, with an old and an emptied controller disk, and restarting with one controller dead |
+| Deletion | A second program, with about 20,000 DeleteRecords calls and 3,000 recreated topics |
+| Only in the simulator and the system tests | F2, F3, damage, recovery, ownership in groups, the time of retention, operations, forced elections, access, other clients than Java's |
+
+The machines' power loss drops unsynced buffered writes but keeps direct ones, so it does not test the syncs of files that use direct I/O, such as the WAL.
+
+| Faults | Longest stall in seconds, A / B / C: round 1 | Round 2 |
+|---|---|---|
+| **One broker** (limit 5 s): power loss | 0.8 / 1.2 / see below | under 1 / 1.1 / under 1 |
+| Paused for 7 s | 2.3 / 2.2 / see below | 2.0 / 2.3 / 2.1 |
+| Cut off with two controllers | 3.6 / 3.4 / see below | 2.0 / 2.2 / 3.1 |
+| Cannot send to brokers | 3.2 / 3.4 / 3.0 | 3.1 / 3.1 / 3.0 |
+| 20 IOPS | 2.2 / 1.1 / 2.3 | 1.9 / 1.0 / 1.9 |
+| SIGSTOP, with the watchdog running | 1.5 / 1.7 / 1.6 | 1.5 / 1.6 / 1.5 |
+| **Power loss** (limit 60 s; longest time between acknowledgements): all nodes | 8.5 / 8.8 / 17.7 | 9.1 / 9.4 / 11.9 |
+| Two brokers | 5.9 / 4.7 / 21.4 | 4.7 / 4.6 / 7.2 |
+| All nodes three times in 15 s | 26.9 / 14.9 / 45.4 | 14.1 / 14.9 / 30.7 |
+| All nodes; one broker and one controller stay dead (target 15 s) | 15.0 / 13.4 / 17.3 | 11.2 / 11.2 / 13.9 |
+| **Disks** (limit 5 s): a pause; three controllers off for 6 s; a broker emptied, then losing power again; two controllers emptied and old | 2.0 / 2.3 / 2.1 | not run |
+
+In 15 histories with 16.06 million records, none was lost, duplicated, reordered or changed, and `cluster verify` found all replicas identical.
+Two comparisons on C were disturbed by the next step, and repeated later. **Four histories had violations of progress:**
+
+| History | Violation | Cause |
+|---|---|---|
+| Round 2, A, power loss | The consumer without a group never received 9 partitions again | Fault 6 |
+| Round 1, C, one broker | Reads stalled for up to 33.6 s, also before the first fault | Probably the recorder. All its clients fell to 7,500 records a second, and nearly half its CPU time was in the kernel, with a growing ZGC heap. With G1 the same load and faults passed. C's other figures of round 1 suffer too, except the disks' |
+| Round 1, C, and round 2, B, power loss | Partitions of the KIP-848 group stalled for over 75 s, on B for 158 s | A member closed during the outage, so it kept its partitions for its session timeout of 45 s. Each further power loss restarted that timeout. Not changed |
+
+On C in round 2, one read stalled for 52 s across the last four power losses. That is within the run's limit, and was not analyzed.
+
+### Product faults
+
+| | Fault | Found by | Fix |
+|---|---|---|---|
+| 1 | **P4.** A second forced leader truncated below its log start and lost all producer state, so a retry of a deleted batch was appended | Seed 42000984 at 7adf03d2 | It rewinds the snapshot of its log start |
+| 2 | **A recreated topic was deleted.** A paused broker ran a DeleteTopics on resume, after its client had timed out and continued elsewhere | The second program; then 3 of 3 attempts, and 0 of 3 with the fix | Deletions and setting changes are dropped if the client has disconnected |
+| 3 | Repair rejected the only intact copy of a batch, where a rebuilt index had merged damaged chunks | 2 seeds, and a third case in the new test | Evidence is judged per chunk, and a damaged neighbor's header confirms an offset |
+| 4 | A coordinator had missed a compaction, and had damage below the other replicas' log start. Its groups stopped | 2 seeds | It hands over after 5 s |
+| 5 | A draining successor returned leadership to the broker that had just handed over, and nothing committed | 5 seeds | That broker is suspect for 5 s |
+| 6 | After a restart, Java opened a fetch session with topic names and continued it with IDs. It ignored the older cursors' records, which had no ID | A history, and heap dumps of both sides | `FETCH_SESSION_TOPIC_ID_ERROR`. It has a unit test; no history or campaign ran with it |
+
+For 1, 3, 4 and 5, at least one failed seed passes with the fixes applied to its commit. Wrong guesses: that cold reads starved partitions on C, and that 6 was a missed wake-up.
+
+### Campaigns
+
+| Seeds | Code | Failed |
+|---|---|---|
+| About 16,400 from 40,000,000 | 610b75f7 | 36. 31 broke P5 and were not examined, since 612080c3 had just fixed an alternating leadership |
+| 41,000,000 to 41,039,999, and 42,000,000 to 42,039,999 | 7adf03d2 | 21: 8 by faults 1, 3, 4 and 5, 9 with the message of the wrong check below, 4 open |
+| 43,000,000 to 43,059,999 | 86b035a3 | 5, all open |
+
+| Open seeds | Diagnosis |
+|---|---|
+| **43053809, P1** | A broker's newest WAL file was deleted. 0.4 s later, before it was restored, all nodes stopped and all controllers were emptied. The recovery elected that broker while the other ISR member was down, and 3 committed records were lost. The missing file looks like a rolled-back disk, which a recovery cannot detect. Naming each WAL file in its predecessor would |
+| 43001960, P4 | `INVALID_RECORD` for the first batch of a producer epoch, which was stored once. Probably it was judged while all earlier batches were deleted, which is a documented limit. Not confirmed |
+| 43055224 | Too many consecutive batches failed for a producer that skips sequences, after a forced election. Not analyzed |
+| 42003181, 43025609 | The only replica with the log had lost its files. Giving up the producer state takes longer than the check allows, as in the previous review |
+| 43033691 | Empty controllers formed a new cluster with an emptied broker. It resembles the documented limit |
+| 42016286, 42017760 | A broker that is slow twice is excluded for 60 s by design, and the check allows 30 s |
+| 42008082 | A follower refuses its leader's log start, and keeps an unrepairable range below it. Probably the upgrade lost `hadRetentionLimit`. No client was affected |
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `LostBatchOperator` | Sound: it deletes only below a log start that was checked earlier, and only what no running replica holds. It does not cover the offsets log, which led to fault 4 |
+| `CommitterActor` | As strict: offset and epoch are compared as before. Most reads now take the error's path, so only other tests cover the plain answer well |
+| `ManifestTest` | Right: 0.1.0's `WalReader` reads only `*.wal` |
+| Tests of the pacers and limiters | Each bound on memory, order and starvation has a successor in `MemoryBudgetTest`, `ResponseQueueTest` or `EpollSocketIoTest`. The priority of small reads was removed on purpose. Nothing derived the delay from the load until bb68cee3. No replication or WAL test was deleted |
+| `ReassignmentThrottleTest` | Stricter at every read, without a burst allowance. The total can reach 25 s of the rate instead of 23 |
+| `ControllerGrowthTest` | Looser: 15 s instead of 5 for the whole restart. The old limit was wrong, since P5 does not bound a restart and the target is 15 s |
+| `PartialFailureCheck`, changed here; needs a second reader | It expected a hand-over although its reassignment had completed and the added replica's disk was full, so no leader could commit. In that case the disk now gets space, and the same condition must hold within the same 5 s |
