@@ -135,3 +135,10 @@ Not tried: reading a consumer's next request only when its response is due, whic
 three runs (112, 109 and 107 ms against 93, 96 and 97), although the benchmark already scrapes the metrics once during its warm-up. The host
 took 16 to 118 CPU-seconds from 0.1.0's runs and 4 to 14 from the new code's. At 2,000 msg/s the zero delay costs 511 µs per message, a whole core,
 for a p99 of 27 and 16 ms in the two windows; a small minimum commit interval has not been tried.
+
+A shorter maximum delay, alternating on one quiet machine (`--set seed=4127 --broker-set fetch.max.pacing.ms=N`), gave no reliable gain, so 60 stays:
+
+| Maximum delay | p99 of the two windows, ms | CPU per message, µs | CPU-seconds taken by the host |
+|---|---|---|---|
+| 60 ms | 113, 92; 116, 95; 105, 94 | 52.7, 54.7, 53.2 | 3, 46, 8 |
+| 42 ms | 117, 91; 99, 78; 175, 139 | 57.0, 57.1, 57.9 | 11, 5, 61 |

@@ -92,3 +92,9 @@ The test does not yet assert that refusal.
 | `FullFileSystemTest` | The watchdog outlived its broker, in a working directory on the data volume | Product: it starts in `/` |
 | `ReassignmentThrottleTest` | The throttle was exact (39,447 bytes after 19.55 s), but the next batch had 8,715 bytes and the test allowed 6,000 | Test: checks the bytes before every read |
 | `ControllerGrowthTest` | 5.5 s against 5 s, of which 2 s were quorum formation at a load average of 113 | Test: 5 s from the registrations, as in the other recovery tests, and 15 s from the restart |
+
+The second run took 12:18 on 30 cores for 1,890 tests. `taskset -c 30,31 ./mvnw verify` passed in 13:42 from a fresh clone, on cores of its own.
+
+One test failed in the second run: `ProducerErrorTest` saw two librdkafka acknowledgements with offset -1, and could not say whether the records were
+stored. `rd_kafka_dr_implicit_ack` reports a batch that awaits its retry as delivered, without an offset, once a later batch succeeds. The test now
+accepts -1 from that client only for a record that is in the log, in that partition.
