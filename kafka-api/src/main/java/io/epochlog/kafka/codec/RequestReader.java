@@ -123,9 +123,13 @@ public abstract class RequestReader {
         }
     }
 
+    public final boolean usesTopicIds() {
+        return version >= FIRST_VERSION_WITH_TOPIC_IDS;
+    }
+
     private void readTopicKey() {
         topicKey = null;
-        boolean hasId = version >= FIRST_VERSION_WITH_TOPIC_IDS;
+        boolean hasId = usesTopicIds();
         idHighBits = hasId ? input.readLong() : 0;
         idLowBits = hasId ? input.readLong() : 0;
         nameLength = hasId ? 0 : input.readStringLength();

@@ -39,6 +39,7 @@ final class FetchSession {
     private long sizeBytes;
     private int sessionId;
     private int nextEpoch;
+    private boolean usesTopicIds;
 
     /** The users and ACLs under which the session's partitions were authorized. */
     private @Nullable SecurityImage security;
@@ -81,11 +82,15 @@ final class FetchSession {
         if (!incremental) {
             sessionId = epoch == 0 ? context.runtime().random().nextInt(1, Integer.MAX_VALUE) : NO_SESSION_ID;
             security = context.getImage().getSecurity();
+            usesTopicIds = request.usesTopicIds();
             replaceCursors(request);
         } else if (sessionId == NO_SESSION_ID || sessionId != request.getSessionId() || needsAuthorization()) {
             return Errors.FETCH_SESSION_ID_NOT_FOUND;
         } else if (epoch != nextEpoch) {
             return Errors.INVALID_FETCH_SESSION_EPOCH;
+        } else if (usesTopicIds != request.usesTopicIds()) {
+            // The response could not name the existing cursors' topics, and the client would ignore their records.
+            return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
         } else {
             updateCursors(request);
             removeForgottenCursors(request);

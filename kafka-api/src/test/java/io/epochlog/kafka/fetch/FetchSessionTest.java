@@ -27,6 +27,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchSessionTest {
@@ -84,6 +85,23 @@ class FetchSessionTest {
         assertThat(consumer.callApi(request.setSessionEpoch(2), FetchResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 18", "18, 12"})
+    void refusesSessionThatChangesBetweenTopicNamesAndIds(short firstVersion, short nextVersion) {
+        FetchRequestData request = Requests.createFetch(topic, Requests.createPosition(0, 0));
+        consumer.sendRequest(request.setSessionEpoch(0), firstVersion);
+        sessionId = consumer.receiveResponse(FetchResponseData.class).sessionId();
+
+        consumer.sendRequest(request.setSessionId(sessionId).setSessionEpoch(1), nextVersion);
+
+        assertThat(consumer.receiveResponse(FetchResponseData.class).errorCode())
+                .isEqualTo(Errors.FETCH_SESSION_TOPIC_ID_ERROR.code());
+        producer.produceRecords(topic, 0, 0, 1, 10);
+        assertThat(fetchInSession(Requests.createPosition(0, 0)))
+                .map(Requests::listOffsets)
+                .containsExactly(List.of(0L));
     }
 
     @Test
