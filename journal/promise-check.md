@@ -492,3 +492,4 @@ For 1, 3, 4 and 5, at least one failed seed passes with the fixes applied to its
 | `ReassignmentThrottleTest` | Stricter at every read, without a burst allowance. The total can reach 25 s of the rate instead of 23 |
 | `ControllerGrowthTest` | Looser: 15 s instead of 5 for the whole restart. The old limit was wrong, since P5 does not bound a restart and the target is 15 s |
 | `PartialFailureCheck`, changed here; needs a second reader | It expected a hand-over although its reassignment had completed and the added replica's disk was full, so no leader could commit. In that case the disk now gets space, and the same condition must hold within the same 5 s |
+| `ProducerErrorTest` | Still detects every loss: an acknowledged record must be in the log. It no longer detects a broker that wrongly answers librdkafka with offset -1; the other clients still do |
