@@ -98,3 +98,4 @@ The second run took 12:18 on 30 cores for 1,890 tests. `taskset -c 30,31 ./mvnw 
 One test failed in the second run: `ProducerErrorTest` saw two librdkafka acknowledgements with offset -1, and could not say whether the records were
 stored. `rd_kafka_dr_implicit_ack` reports a batch that awaits its retry as delivered, without an offset, once a later batch succeeds. The test now
 accepts -1 from that client only for a record that is in the log, in that partition.
+Fifteen further runs had no such acknowledgement, so that cause is inferred from the source, and a loss of those two records is not excluded.

@@ -157,8 +157,6 @@ class ProducerErrorTest {
             // offset.
             records.forEach(
                     record -> expectedLines.add("acknowledged " + record.key() + " " + record.partition() + " -1"));
-            System.out.println("implicit acknowledgements of " + run.topic() + ": "
-                    + results.stream().filter(line -> line.endsWith(" -1")).count());
         }
         assertThat(results.stream().filter(line -> line.startsWith("acknowledged") && !expectedLines.contains(line)))
                 .as("acknowledgements of %s that do not match the log", run.topic())
