@@ -99,3 +99,6 @@ One test failed in the second run: `ProducerErrorTest` saw two librdkafka acknow
 stored. `rd_kafka_dr_implicit_ack` reports a batch that awaits its retry as delivered, without an offset, once a later batch succeeds. The test now
 accepts -1 from that client only for a record that is in the log, in that partition.
 Fifteen further runs had no such acknowledgement, so that cause is inferred from the source, and a loss of those two records is not excluded.
+
+In the third run kcat exited in `ForcedElectionResumeTest`, because its first bootstrap server was a broker that the test had killed. It now gets `-E`, as
+the manual recommends. With one cluster per three cores the load average passed 130, so there is now one per four.

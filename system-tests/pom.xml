@@ -136,8 +136,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One test class, and so one cluster, per three cores. -->
-          <forkCount>0.35C</forkCount>
+          <!-- One test class, and so one cluster, per four cores. -->
+          <forkCount>0.25C</forkCount>
           <!-- The fault tests take longest, so their packages start first. -->
           <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>

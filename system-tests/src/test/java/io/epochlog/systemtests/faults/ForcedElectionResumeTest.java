@@ -157,7 +157,15 @@ class ForcedElectionResumeTest {
     }
 
     private List<String> runKcat(String resetPolicy) {
-        return new TestProcess(ExternalPrograms.requireProgram("kcat"), "-F", "/dev/null", "-G", "kcat")
+        return new TestProcess(
+                        ExternalPrograms.requireProgram(
+                                "kcat"), // Without -E, kcat exits if its first bootstrap server is one of the dead
+                        // brokers.
+                        "-E",
+                        "-F",
+                        "/dev/null",
+                        "-G",
+                        "kcat")
                 .addArguments("-b", fixture.getBootstrapServers(), "-c", Integer.toString(RECORD_COUNT))
                 .addArguments("-f", "%o %s\\n", "-X", "auto.offset.reset=" + resetPolicy, TOPIC)
                 .run()
