@@ -70,7 +70,7 @@ class BrokerQuorumTest {
         List.of(1, 2).forEach(id -> cluster.simulation.getNode(id).stallLoops("metadata", 60_000));
         cluster.sendRequest(new ControllerRequest.FinalizeUpgrade());
         cluster.killBrokers(1, 2);
-        assertThat(cluster.getImage().getFeatureVersion()).isEqualTo(FeatureVersion.V2);
+        assertThat(cluster.getImage().getFeatureVersion()).isEqualTo(FeatureVersion.LATEST);
         assertThat(listMemberIds()).isEmpty();
 
         List.of(1, 2)

@@ -15,7 +15,10 @@ public final class FeatureVersion {
     /** The formats of release 0.2.0. */
     public static final int V2 = 2;
 
-    public static final int LATEST = V2;
+    /** The formats of release 0.3.0. */
+    public static final int V3 = 3;
+
+    public static final int LATEST = V3;
 
     private FeatureVersion() {}
 }
