@@ -12,29 +12,36 @@ import org.jspecify.annotations.Nullable;
  * @param history the entries that start below {@code offset}
  * @param producerState the effect of all batches below {@code offset}, in an encoding that is private to storage
  * @param producerFile if not null, holds that effect instead; see {@link PartitionLog#downloadSnapshot}
+ * @param droppedTimestamps of the batches below {@code offset}, or null if unknown
  */
 public record LogSnapshot(
         long offset,
         List<EpochEntry> history,
         ByteBuffer producerState,
-        @Since(2) @Nullable ProducerRun producerFile) {
+        @Since(2) @Nullable ProducerRun producerFile,
+        @Since(3) @Nullable DroppedTimestamps droppedTimestamps) {
     public static final LogSnapshot EMPTY = new LogSnapshot(0, List.of(), ByteBuffer.allocate(0));
 
     public LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState) {
-        this(offset, history, producerState, null);
+        this(offset, history, producerState, null, null);
+    }
+
+    LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState, @Nullable ProducerRun producerFile) {
+        this(offset, history, producerState, producerFile, null);
     }
 
     LogSnapshot withProducers(ProducerRun run) {
         ByteBuffer content = run.content();
         return content != null
-                ? new LogSnapshot(offset, history, content, null)
-                : new LogSnapshot(offset, history, EMPTY.producerState, run);
+                ? new LogSnapshot(offset, history, content, null, droppedTimestamps)
+                : new LogSnapshot(offset, history, EMPTY.producerState, run, droppedTimestamps);
     }
 
     ProducerSnapshot toProducerSnapshot() {
-        return producerFile == null
+        ProducerSnapshot producers = producerFile == null
                 ? ProducerSnapshot.createInMemory(offset, producerState)
                 : ProducerSnapshot.createFrom(offset, List.of(producerFile));
+        return producers.withDroppedTimestamps(droppedTimestamps);
     }
 
     /** Returns whether the components can belong to one log, which a snapshot from another node must be checked for. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indexCursor where the batches from {@code offset} begin in the index of the segment that contains it
  * @param content the blocks of an installed snapshot until a checkpoint writes them to a file, else null
+ * @param droppedTimestamps of the batches below {@code offset}, or null if unknown; read only at the start of a log
  */
 public record ProducerSnapshot(
         long offset,
@@ -20,17 +21,32 @@ public record ProducerSnapshot(
         int blockCount,
         IndexCursor indexCursor,
         @Nullable ByteBuffer content,
-        @Since(2) List<ProducerRun> runs) {
+        @Since(2) List<ProducerRun> runs,
+        @Since(3) @Nullable DroppedTimestamps droppedTimestamps) {
     private static final long ESTIMATED_ENTRIES_PER_BLOCK = 200;
+
+    ProducerSnapshot(
+            long offset,
+            long fileId,
+            int blockCount,
+            IndexCursor indexCursor,
+            @Nullable ByteBuffer content,
+            List<ProducerRun> runs) {
+        this(offset, fileId, blockCount, indexCursor, content, runs, null);
+    }
 
     static ProducerSnapshot createInMemory(long offset, ByteBuffer content) {
         int blockCount = content.remaining() / ProducerBlocks.BLOCK_BYTES;
         return new ProducerSnapshot(
-                offset, 0, blockCount, IndexCursor.START, blockCount == 0 ? null : content.slice(), List.of());
+                offset, 0, blockCount, IndexCursor.START, blockCount == 0 ? null : content.slice(), List.of(), null);
     }
 
     static ProducerSnapshot createFrom(long offset, List<ProducerRun> runs) {
-        return new ProducerSnapshot(offset, 0, 0, IndexCursor.START, null, List.copyOf(runs));
+        return new ProducerSnapshot(offset, 0, 0, IndexCursor.START, null, List.copyOf(runs), null);
+    }
+
+    ProducerSnapshot withDroppedTimestamps(@Nullable DroppedTimestamps timestamps) {
+        return new ProducerSnapshot(offset, fileId, blockCount, indexCursor, content, runs, timestamps);
     }
 
     List<ProducerRun> listRuns() {
@@ -54,6 +70,6 @@ public record ProducerSnapshot(
         }
         newRuns.subList(index, index + inputs.size()).clear();
         newRuns.add(index, merged);
-        return createFrom(offset, newRuns);
+        return createFrom(offset, newRuns).withDroppedTimestamps(droppedTimestamps);
     }
 }

@@ -91,12 +91,18 @@ final class SnapshotCapture {
     }
 
     private LogSnapshot buildSnapshot(long offset, ProducerRun producers) {
+        DroppedTimestamps timestamps = storedLog.computeTimestampsBelow(offset);
+        for (int index = cachedBatches.findIndex(offset) - 1; index >= 0 && timestamps != null; index--) {
+            timestamps = timestamps.addTimestamp(cachedBatches.getMaxTimestampMs(index));
+        }
         return new LogSnapshot(
                         offset,
                         history.stream()
                                 .filter(entry -> entry.startOffset() < offset)
                                 .toList(),
-                        LogSnapshot.EMPTY.producerState())
+                        LogSnapshot.EMPTY.producerState(),
+                        null,
+                        timestamps)
                 .withProducers(producers);
     }
 }

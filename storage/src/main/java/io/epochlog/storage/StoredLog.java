@@ -1,11 +1,13 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.TopicConfig;
 import io.epochlog.storage.segment.SegmentList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a log that is in files, committed or not. Immutable, so any thread can read through it while the log
@@ -52,6 +54,35 @@ public record StoredLog(
 
     boolean hasProducerState() {
         return !segments.isEmpty() || !startProducers.listRuns().isEmpty();
+    }
+
+    /** Returns the bounds that apply once the segments that start below {@code offset} are dropped, or null if unknown. */
+    @Nullable
+    DroppedTimestamps computeTimestampsBelow(long offset) {
+        DroppedTimestamps timestamps = startProducers.droppedTimestamps() != null
+                ? startProducers.droppedTimestamps()
+                : deriveDroppedTimestamps();
+        long maxTimestampMs = segments.stream()
+                .takeWhile(segment -> segment.baseOffset() < offset)
+                .mapToLong(Segment::maxTimestampMs)
+                .reduce(Long.MIN_VALUE, Math::max);
+        // A missing segment has no bound.
+        return timestamps == null || maxTimestampMs == Long.MAX_VALUE ? null : timestamps.addTimestamp(maxTimestampMs);
+    }
+
+    /** Feature versions below 3 store no bounds, so the limit that Produce applies to timestamps replaces them. */
+    private @Nullable DroppedTimestamps deriveDroppedTimestamps() {
+        if (start.offset() == 0) {
+            return DroppedTimestamps.NONE;
+        }
+        // A log that was rebuilt from a snapshot has no time for its start.
+        RetentionMark mark = start.appendTimeMs() > 0 || segments.isEmpty()
+                ? start
+                : segments.getFirst().marks().getFirst();
+        return mark.appendTimeMs() > 0
+                ? DroppedTimestamps.NONE.addTimestamp(
+                        mark.appendTimeMs() + TopicConfig.DEFAULTS.getMaxTimestampAheadMs())
+                : null;
     }
 
     /** Returns the segments that end after {@code offset}. */
