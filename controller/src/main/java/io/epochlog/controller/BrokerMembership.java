@@ -7,6 +7,7 @@ import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerError;
@@ -46,7 +47,11 @@ final class BrokerMembership {
             recordWalPosition(batch, previous);
         }
         WalPosition knownPosition = state.getWalPosition(brokerId);
-        BrokerIncarnation identity = new BrokerIncarnation(brokerId, state.getLastIncarnation(brokerId) + 1);
+        // R16: a broker that the recovered image lacks also gets an incarnation of the current generation.
+        long lastIncarnation = Math.max(
+                state.getLastIncarnation(brokerId),
+                Generations.getRecoveredIncarnation(batch.getImage().getGeneration()));
+        BrokerIncarnation identity = new BrokerIncarnation(brokerId, lastIncarnation + 1);
         BrokerEvidence.Losses losses = Credibility.assessLosses(state, identity, knownPosition, report);
         boolean decommissioning = evidence != null && evidence.decommissioning();
         boolean sameProcess =

@@ -61,7 +61,7 @@ final class RecoveryElections {
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         if (isDecidable(batch.getState(), partitionId, partition, validReports)
-                || isDecidableAfterRecovery(batch.getImage(), partition, validReports)) {
+                || isDecidableAfterRecovery(batch.getState(), partition, validReports)) {
             completeElection(batch, partitionId, selectHighest(batch, partition, validReports), ElectionKind.RECOVERY);
         }
     }
@@ -82,12 +82,15 @@ final class RecoveryElections {
 
     /**
      * R16: the true ISR is unknown, but it had two members, so one of them is among any intact logs of all replicas but
-     * one. That member has stopped following the old leader, which therefore commits nothing more.
+     * one. That member has stopped following the old leader, which therefore commits nothing more. The
+     * recovered state has no WAL positions, so a disk that was restored from a backup passes as intact. Only the other
+     * replicas can contradict it, so each must report or be declared lost.
      */
     private static boolean isDecidableAfterRecovery(
-            MetadataImage image, PartitionState partition, List<Report> validReports) {
+            ControllerState state, PartitionState partition, List<Report> validReports) {
         return partition.hasRecoveredMember()
-                && image.getHistory().isGenerationStable()
+                && state.getImage().getHistory().isGenerationStable()
+                && listMissingReplicas(state, partition, validReports).isEmpty()
                 && validReports.stream().filter(report -> !report.logLost()).count()
                         >= partition.getCombinedReplicas().size() - 1;
     }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
@@ -250,7 +251,7 @@ final class RecoveryScenarioTest {
     }
 
     @Test
-    void recoveredIsrIsNotTrustedAndAllReplicasButOneSuffice() {
+    void recoveredIsrIsNotTrustedAndSilentReplicaMustBeDeclaredLost() {
         scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
         stallMetadataWrites(3, 4);
         scenario.getNode(C).kill();
@@ -264,6 +265,10 @@ final class RecoveryScenarioTest {
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
 
         scenario.startBrokers(B);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        declareLost(B, A);
         scenario.awaitLog("1:[0,10)", B, C);
     }
 
@@ -295,6 +300,7 @@ final class RecoveryScenarioTest {
         scenario.runForMs(500);
         scenario.getNode(A).kill();
         loseAndRecoverControllers();
+        declareLost(B, A);
         scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
         scenario.awaitLog("1:[0,10)", B, C);
     }
@@ -397,6 +403,41 @@ final class RecoveryScenarioTest {
     }
 
     @Test
+    void brokerWithNewIdRegistersOnceAfterRecovery() {
+        scenario.runForMs(500);
+        loseAndRecoverControllers();
+        scenario.cluster.startNode(D);
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.getImage().findBroker(D).identity().incarnation())
+                .isEqualTo(Generations.getRecoveredIncarnation(1) + 1);
+        assertThat(scenario.getBroker(D).node().isServing()).isTrue();
+    }
+
+    @Test
+    void brokerRestoredAfterRecoveryIsNotElectedWhileIntactReplicaIsSilent() {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+        scenario.runForMs(500);
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(B).getDisk().captureSnapshot();
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 10);
+        killNodes(scenario.cluster.listNodeIds());
+        scenario.cluster.restoreControllers(Map.of());
+        startNodes(scenario.cluster.getBrokerIds());
+        runRecovery(100, Set.of()).join();
+
+        killNodes(List.of(A, B));
+        scenario.getNode(B).getDisk().restoreSnapshot(oldDisk);
+        scenario.cluster.endRecovery();
+        scenario.startBrokers(B, C);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        scenario.recoverBrokers(A);
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
+    @Test
     void interruptedRecoveryIsRepeatedOnAnyController() {
         scenario.commitRecords(A, 10);
         scenario.cluster.restoreControllers(Map.of());
@@ -424,6 +465,13 @@ final class RecoveryScenarioTest {
 
     private void executeRequest(int brokerId, ControllerRequest request) {
         assertThat(scenario.callController(brokerId, request)).isNotInstanceOf(ControllerReply.Failure.class);
+    }
+
+    private void declareLost(int senderId, int brokerId) {
+        executeRequest(
+                senderId,
+                new ControllerRequest.DeclareLost(
+                        scenario.getImage().findBroker(brokerId).identity()));
     }
 
     private long allocateProducerId() {
