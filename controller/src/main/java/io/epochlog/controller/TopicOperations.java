@@ -12,6 +12,7 @@ import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +78,10 @@ final class TopicOperations {
         TopicValidation.checkReplicationFactor(replicationFactor, config);
         List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
         if (!request.validateOnly()) {
-            batch.changeImage(new MetadataRecord.PutTopic(request.topicId(), request.name(), config));
+            int firstEpoch = image.getFeatureVersion() >= FeatureVersion.V3
+                    ? batch.getState().getFirstEpoch()
+                    : 0;
+            batch.changeImage(new MetadataRecord.PutTopic(request.topicId(), request.name(), config, firstEpoch));
             createPartitions(batch, request.topicId(), 0, assignments);
         }
         return new ControllerReply.TopicCreated(request.topicId(), partitionCount, replicationFactor);

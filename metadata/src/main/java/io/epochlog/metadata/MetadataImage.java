@@ -184,10 +184,12 @@ public final class MetadataImage {
                 case MetadataRecord.PutAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, true);
                 case MetadataRecord.RemoveAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, false);
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
-                case MetadataRecord.PutTopic(UUID topicId, String name, TopicConfig config) -> {
+                case MetadataRecord.PutTopic(UUID topicId, String name, TopicConfig config, int firstEpoch) -> {
                     Topic existing = newTopics.get(topicId);
-                    List<PartitionState> partitions = existing == null ? PartitionList.EMPTY : existing.partitions();
-                    newTopics = newTopics.plus(topicId, new Topic(topicId, name, config, partitions));
+                    Topic topic = existing == null
+                            ? new Topic(topicId, name, config, PartitionList.EMPTY, firstEpoch)
+                            : new Topic(topicId, name, config, existing.partitions(), existing.firstEpoch());
+                    newTopics = newTopics.plus(topicId, topic);
                     newTopicIds = newTopicIds.plus(name, topicId);
                 }
                 case MetadataRecord.RemoveTopic(UUID topicId) -> {
@@ -241,6 +243,6 @@ public final class MetadataImage {
 
     private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {
         PartitionList partitions = ((PartitionList) topic.partitions()).withState(partitionIndex, state);
-        return new Topic(topic.id(), topic.name(), topic.config(), partitions);
+        return new Topic(topic.id(), topic.name(), topic.config(), partitions, topic.firstEpoch());
     }
 }

@@ -16,9 +16,17 @@ public sealed interface MetadataRecord {
     @WireTag(3)
     record RemoveBroker(int brokerId) implements MetadataRecord {}
 
-    /** Creates a topic without partitions, or changes its settings. */
+    /** Creates a topic without partitions, or changes its settings. Only the creation sets {@link Topic#firstEpoch}. */
     @WireTag(4)
-    record PutTopic(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
+    record PutTopic(
+            UUID topicId,
+            String name,
+            TopicConfig config,
+            @Since(3) int firstEpoch) implements MetadataRecord {
+        public PutTopic(UUID topicId, String name, TopicConfig config) {
+            this(topicId, name, config, 0);
+        }
+    }
 
     /** Deletes a topic. The image keeps the ID until it is retired, as the explicit order to delete its data (R12). */
     @WireTag(5)
