@@ -13,10 +13,10 @@ public interface ControllerChannel {
     /** Returns the latest applied image. Its index never decreases. */
     MetadataImage getImage();
 
-/** Returns an image index that was committed before a client connection that is accepted now was established. Thread-safe. */
-default long getImageIndexForNewConnection() {
-    return 0;
-}
+    /** Returns an image index that was committed before a client connection that is accepted now was established. Thread-safe. */
+    default long getImageIndexForNewConnection() {
+        return 0;
+    }
 
     /** Returns this broker's incarnation once the image holds its registration (R2), and null before. */
     @Nullable
