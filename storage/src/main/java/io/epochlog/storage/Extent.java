@@ -29,7 +29,10 @@ public record Extent(long fileId, WalFile walFile) {
                 : DIRECTORY_PREFIX + Long.toHexString((fileId - FIRST_CONSECUTIVE_ID) >> DIRECTORY_SHIFT);
     }
 
-    /** Moves the WAL files of {@code extents} durably. Blocks; after an {@link IOException} it can be repeated. */
+    /**
+     * Moves the WAL files of {@code extents} durably, and verifies the results. Blocks; after an {@link IOException} it can be
+     * repeated, and succeeds once {@link WalFileSet#restoreLostFiles} has written a lost file again.
+     */
     static void moveFiles(Disk disk, List<Extent> extents) throws IOException {
         if (extents.isEmpty()) {
             return;
@@ -44,15 +47,26 @@ public record Extent(long fileId, WalFile walFile) {
         // A power loss must not remove a directory together with the files that have moved there.
         FileIo.syncDirectory(disk, DataDirectory.LOGS);
         for (Extent extent : extents) {
-            if (disk.exists(getPath(extent.fileId()))) {
-                disk.delete(extent.walFile().getPath());
-            } else {
+            if (disk.exists(extent.walFile().getPath())) {
                 disk.rename(extent.walFile().getPath(), getPath(extent.fileId()));
+            }
+            if (!extent.isMoved(disk)) {
+                throw new IOException("path=" + extent.walFile().getPath()
+                        + " was deleted or truncated before its move to path=" + getPath(extent.fileId()));
             }
         }
         for (String directory : directories) {
             FileIo.syncDirectory(disk, directory);
         }
         FileIo.syncDirectory(disk, DataDirectory.WAL);
+    }
+
+    /** Returns whether the log directory has a file of this ID with the header and the size of {@code walFile}. Blocks. */
+    boolean isMoved(Disk disk) throws IOException {
+        try {
+            return walFile.equals(WalFile.readHeader(disk, getPath(fileId), disk.allocateAligned(Disk.BLOCK_SIZE)));
+        } catch (DamagedDataException _) {
+            return false;
+        }
     }
 }

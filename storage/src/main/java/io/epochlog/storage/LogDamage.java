@@ -1,6 +1,8 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.LogPosition;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +30,17 @@ final class LogDamage {
 
     boolean repairing;
 
+    /** The brokers that were live at the start of the last repair, and have answered each of its requests for batches. */
+    final Set<Integer> responsiveBrokerIds = new HashSet<>();
+
+    @Nullable
+    RepairWaiter waiter;
+
     private long retryDelayMs;
     private long dueMs;
+
+    /** See {@link RepairScheduler#awaitRepair}. */
+    record RepairWaiter(int sourceId, Runnable callback) {}
 
     boolean isEmpty() {
         return ranges.getRangeCount() == 0 && !prefixDamaged;

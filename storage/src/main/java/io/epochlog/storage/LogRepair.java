@@ -119,6 +119,7 @@ final class LogRepair {
     }
 
     private void handleFetch(RangeRequest request, RangeFetch.Result result) {
+        result.silentBrokerIds().forEach(damage.responsiveBrokerIds::remove);
         batches.addAll(result.batches());
         result.batches().forEach(batch -> fetchedBytes += batch.bytes().limit());
         nextOffset = result.endOffset();

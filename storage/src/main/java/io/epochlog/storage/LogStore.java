@@ -52,6 +52,14 @@ public interface LogStore {
     /** Deletes a log and its files, if it exists. The same partition can be created again at once. */
     void deleteLog(PartitionId partitionId);
 
+    /**
+     * Runs {@code callback}, possibly inside the call, once the files that the log had at start-up are verified, and its
+     * damage is repaired as far as broker {@code sourceId} has the records. It can be dropped once a later call for the log is made.
+     *
+     * @param readsAllRecords whether to verify every record, and not only the end of the newest files
+     */
+    void awaitVerifiedLog(PartitionId partitionId, boolean readsAllRecords, int sourceId, Runnable callback);
+
     QuarantineDirectory getQuarantine();
 
     /** Runs {@code callback} once every change made before this call is durable; never inside the call. */

@@ -5,13 +5,17 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
- * Checks once after start-up that each segment has its file, one log at a time. The scrub would take up to two weeks to
+ * Checks once after start-up that each segment has its whole file and its extents, one log at a time. The scrub would take up to two weeks to
  * notice a directory that was restored or copied incompletely. Confined to the state thread.
  */
 record MissingSegmentSearch(
-        StoreContext context, Iterator<LogState> logs, BiConsumer<LogState, DamagedDataException> damageHandler) {
+        StoreContext context,
+        Iterator<LogState> logs,
+        BiConsumer<LogState, DamagedDataException> damageHandler,
+        StartupVerifier verifier) {
     void checkNextLog() {
         while (logs.hasNext()) {
             LogState log = logs.next();
@@ -30,10 +34,14 @@ record MissingSegmentSearch(
         context.readInBackground(
                 partitionId,
                 ReadPriority.SCRUB,
-                _ -> segments.stream()
-                        .filter(segment -> isFileMissing(segment.getPath(partitionId)))
-                        .toList(),
-                missingSegments -> {
+                reader -> segments.stream()
+                        .filter(segment -> !new SegmentInspector(reader, partitionId, segment).hasAllFiles())
+                        .collect(Collectors.groupingBy(segment -> isFileMissing(segment.getPath(partitionId)))),
+                segmentsByAbsence -> {
+                    if (segmentsByAbsence.containsKey(false)) {
+                        verifier.requestFullCheck(log);
+                    }
+                    List<Segment> missingSegments = segmentsByAbsence.getOrDefault(true, List.of());
                     if (generation == log.getGeneration()) {
                         missingSegments.forEach(segment -> damageHandler.accept(
                                 log,

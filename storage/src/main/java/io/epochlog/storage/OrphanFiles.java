@@ -4,6 +4,7 @@ import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.segment.ExtentSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,14 +66,42 @@ final class OrphanFiles {
             if (!matcher.matches() || usedPaths.contains(path) || releasedPaths.contains(path)) {
                 continue;
             }
-            long fileId = Long.parseLong(matcher.group(1), 16)
-                    + (directory.startsWith(Extent.DIRECTORY_PREFIX) ? Extent.FIRST_CONSECUTIVE_ID : 0);
+            long fileId = parseFileId(directory, matcher);
             boolean usedExtent = matcher.group(2).equals("extent") && usedExtents.containsId(fileId);
             if (!usedExtent && (includesLaterFiles || !isCreatedLater(fileId))) {
                 orphans.add(path);
             }
         }
         return orphans;
+    }
+
+    /**
+     * Returns the extents whose IDs the checkpoint has not assigned. No crash leaves one, but a directory that was copied
+     * while the broker ran can hold those of later checkpoints.
+     */
+    List<String> listUnassignedExtents() throws IOException {
+        String firstDirectory = Extent.getDirectory(Extent.FIRST_CONSECUTIVE_ID + checkpoint.extentCount());
+        Comparator<String> numericOrder =
+                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+        List<String> paths = new ArrayList<>();
+        for (String directory : listDirectories()) {
+            if (directory.equals(DataDirectory.LOGS)
+                    || (directory.startsWith(Extent.DIRECTORY_PREFIX)
+                            && numericOrder.compare(directory, firstDirectory) >= 0)) {
+                disk.listDirectory(directory).stream()
+                        .map(FILE_NAME::matcher)
+                        .filter(name -> name.matches()
+                                && name.group(2).equals("extent")
+                                && isCreatedLater(parseFileId(directory, name)))
+                        .forEach(name -> paths.add(directory + "/" + name.group()));
+            }
+        }
+        return paths;
+    }
+
+    private static long parseFileId(String directory, Matcher name) {
+        return Long.parseLong(name.group(1), 16)
+                + (directory.startsWith(Extent.DIRECTORY_PREFIX) ? Extent.FIRST_CONSECUTIVE_ID : 0);
     }
 
     private boolean isCreatedLater(long fileId) {

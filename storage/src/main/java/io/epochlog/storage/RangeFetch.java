@@ -13,6 +13,7 @@ final class RangeFetch {
     private final BatchSelection selection;
     private final Consumer<Result> callback;
     private final List<Integer> lackingBrokerIds = new ArrayList<>();
+    private final List<Integer> silentBrokerIds = new ArrayList<>();
     private boolean allAnswered = true;
 
     /**
@@ -20,8 +21,14 @@ final class RangeFetch {
      *
      * @param firstLostOffset the first offset of which every live replica has said that it has no copy, or -1
      * @param lackingBrokerIds the replicas whose logs do not include the first requested offset
+     * @param silentBrokerIds the replicas that were asked and did not answer
      */
-    record Result(List<BatchCopy> batches, long endOffset, long firstLostOffset, List<Integer> lackingBrokerIds) {}
+    record Result(
+            List<BatchCopy> batches,
+            long endOffset,
+            long firstLostOffset,
+            List<Integer> lackingBrokerIds,
+            List<Integer> silentBrokerIds) {}
 
     RangeFetch(RepairPeers peers, List<Integer> brokerIds, RangeRequest request, Consumer<Result> callback) {
         this.peers = peers;
@@ -48,7 +55,11 @@ final class RangeFetch {
         long endOffset = selection.getRequest().range().endOffset();
         long missingOffset = selection.findFirstMissingOffset(batches);
         callback.accept(new Result(
-                batches, endOffset, allAnswered && missingOffset < endOffset ? missingOffset : -1, lackingBrokerIds));
+                batches,
+                endOffset,
+                allAnswered && missingOffset < endOffset ? missingOffset : -1,
+                lackingBrokerIds,
+                silentBrokerIds));
     }
 
     private void requestCopy(int brokerId) {
@@ -58,7 +69,9 @@ final class RangeFetch {
             return;
         }
         source.readRange(selection.getRequest(), copy -> {
-            if (copy != null && !copy.inLog()) {
+            if (copy == null) {
+                silentBrokerIds.add(brokerId);
+            } else if (!copy.inLog()) {
                 lackingBrokerIds.add(brokerId);
             }
             addCopy(copy);

@@ -57,6 +57,20 @@ final class RepairScheduler {
         }
     }
 
+    /**
+     * Runs {@code callback}, possibly inside the call, once the log has no damage or a repair has obtained nothing although
+     * broker {@code sourceId} answered. A later call replaces it.
+     */
+    void awaitRepair(LogState log, int sourceId, Runnable callback) {
+        LogDamage damage = damageByLog.get(log);
+        if (damage == null || damage.isEmpty()) {
+            callback.run();
+            return;
+        }
+        damage.waiter = new LogDamage.RepairWaiter(sourceId, callback);
+        requestRepair(damage);
+    }
+
     /** Returns whether a read at {@code offset} would fail. On a failing disk, a read can take seconds to do so. */
     boolean isMarked(LogState log, long offset) {
         LogDamage damage = damageByLog.get(log);
@@ -115,11 +129,22 @@ final class RepairScheduler {
         } else {
             damage.ranges.addRange(range.startOffset(), range.endOffset());
         }
+        requestRepair(damage);
+        return true;
+    }
+
+    private void requestRepair(LogDamage damage) {
         if (!damage.repairing) {
             damage.scheduleRepair(store.loop().getMonotonicMs(), true);
             scheduleReview(0);
         }
-        return true;
+    }
+
+    private void releaseWaiter(LogDamage damage) {
+        if (damage.waiter != null) {
+            store.loop().execute(damage.waiter.callback());
+            damage.waiter = null;
+        }
     }
 
     private void scheduleReview(long delayMs) {
@@ -158,11 +183,18 @@ final class RepairScheduler {
         if (brokerIds == null
                 || !journal.isRangeRepairEnabled()
                 || journal.getDiskSpace().isDiskFull()) {
+            if (brokerIds != null) {
+                // Only a follower that fetches learns the log start, which frees its space.
+                releaseWaiter(damage);
+            }
             damage.scheduleRepair(store.loop().getMonotonicMs(), false);
             return;
         }
         fetchCount++;
         damage.repairing = true;
+        damage.responsiveBrokerIds.clear();
+        damage.responsiveBrokerIds.addAll(brokerIds);
+        LogDamage.RepairWaiter waiter = damage.waiter;
         damage.generation = log.getGeneration();
         new LogRepair(repairContext, log, damage, brokerIds, replacement -> {
                     fetchCount--;
@@ -175,6 +207,12 @@ final class RepairScheduler {
                                     brokerIds,
                                     damage.ranges.listRanges(),
                                     damage.prefixDamaged);
+                        }
+                        // A repair that began before the wait may have missed the latest marks.
+                        if (waiter != null
+                                && waiter.equals(damage.waiter)
+                                && damage.responsiveBrokerIds.contains(waiter.sourceId())) {
+                            releaseWaiter(damage);
                         }
                         endRepair(damage, false);
                     } else {
@@ -225,6 +263,9 @@ final class RepairScheduler {
 
     private void endRepair(LogDamage damage, boolean progress) {
         damage.repairing = false;
+        if (damage.isEmpty()) {
+            releaseWaiter(damage);
+        }
         damage.scheduleRepair(store.loop().getMonotonicMs(), progress);
         scheduleReview(0);
     }

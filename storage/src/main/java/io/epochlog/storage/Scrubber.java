@@ -183,34 +183,14 @@ final class Scrubber {
     }
 
     private void verifySnapshots(LogState log) {
-        verifyProducerBlocks(log, new ArrayDeque<>(log.getStoredLog().listProducerFiles()), 0);
-    }
-
-    /** Each read is bounded, because the other reads of its thread wait for it. */
-    private void verifyProducerBlocks(LogState log, Deque<ProducerRun> runs, int firstIndex) {
-        ProducerRun run = runs.peekFirst();
-        if (run == null || log.isDeleted()) {
-            selectNextLog();
-            return;
-        }
-        if (firstIndex >= run.blockCount()
-                || !log.getStoredLog().listProducerFiles().contains(run)) {
-            runs.removeFirst();
-            verifyProducerBlocks(log, runs, 0);
-            return;
-        }
-        long generation = log.getGeneration();
-        int blockCount = SegmentInspector.READ_BYTES / ProducerBlocks.BLOCK_BYTES;
-        context.readInBackground(
-                log.getPartitionId(),
-                ReadPriority.SCRUB,
-                reader -> run.readVerifiedBlocks(reader.getDisk(), log.getPartitionId(), firstIndex, blockCount),
-                _ -> verifyProducerBlocks(log, runs, firstIndex + blockCount),
-                damage -> {
-                    reportDamage(log, generation, damage);
-                    selectNextLog();
-                },
-                () -> scheduleStep(SegmentInspector.READ_BYTES));
+        new ProducerFileCheck(
+                        context,
+                        journal,
+                        log,
+                        ReadPriority.SCRUB,
+                        this::selectNextLog,
+                        () -> scheduleStep(SegmentInspector.READ_BYTES))
+                .verifyFiles();
     }
 
     private void reportDamage(LogState log, long generation, DamagedDataException damage) {

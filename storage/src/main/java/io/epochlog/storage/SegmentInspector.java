@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.segment.ExtentSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -42,6 +43,26 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
                         .limit(count)
                         .mapToLong(SegmentIndex.Entry::batchBytes)
                         .sum());
+    }
+
+    /**
+     * Returns false if the file is missing or short, or the first or last extent is missing. A truncated segment may need
+     * neither all of its file nor those extents. A failed lookup is no evidence; reads and the scrub classify such errors.
+     */
+    boolean hasAllFiles() {
+        if (isFileShorterThan(segment.truncated() ? 1 : segment.sizeBytes())) {
+            return false;
+        }
+        ExtentSet extents = new ExtentSet();
+        segment.addExtentsTo(extents);
+        try {
+            return segment.truncated()
+                    || extents.isEmpty()
+                    || (reader.getDisk().exists(Extent.getPath(segment.getFirstExtentId()))
+                            && reader.getDisk().exists(Extent.getPath(extents.getLastId())));
+        } catch (IOException e) {
+            return true;
+        }
     }
 
     private boolean isFileShorterThan(long sizeBytes) {

@@ -43,7 +43,8 @@ final class StoreJournal {
         files.rewriteTail(
                 cache.getView(),
                 loader.getWalReader().getLastFrameAddress(),
-                loader.getWalEnd().address());
+                loader.getWalEnd().address(),
+                loader.getWalReader().findLastAssignedAddress(loader.getWalEnd()));
         wal = new WalWriter(
                 context, cache, files, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
         checkpointer = new Checkpointer(

@@ -46,7 +46,9 @@ final class StoreLoader implements WalFrames.EntryHandler {
         walReader = new WalReader(disk, identity.getChecksumSalt(), cache);
         walReader.enableSalvage(() -> getState().getFeatureVersion() >= FeatureVersion.V2);
         walEnd = walReader.readFrames(checkpoint.walCursor(), this);
-        unattributedDamage = storedCheckpoint == null || walReader.detectDamage(walEnd);
+        unattributedDamage = storedCheckpoint == null
+                || walReader.detectDamage(walEnd)
+                || (isLastWalFileRequired(identity) && walReader.isLastFileMissing(walEnd));
         if (unattributedDamage) {
             state.markAllPartitionsDamaged();
         }
@@ -60,6 +62,11 @@ final class StoreLoader implements WalFrames.EntryHandler {
     /** Prepares the directory for the next checkpoint. Unlike the other methods, it can write. */
     CheckpointWriter createCheckpointWriter() throws IOException {
         return new CheckpointWriter(disk, manifest.createWriter());
+    }
+
+    /** A new WAL, or one that was restarted after a loss, may not have its first file yet. Neither claims any data. */
+    private boolean isLastWalFileRequired(DirectoryIdentity identity) {
+        return identity.clusterId() != null && !state.areAllPartitionsDamaged();
     }
 
     private void checkAllFiles() throws IOException {

@@ -20,10 +20,8 @@ final class StoreRecovery {
     static Result recoverStore(StoreContext context, DirectoryIdentity identity) throws IOException {
         Disk disk = context.disk();
         StoreLoader loader = new StoreLoader(disk, identity, context.settings());
-        if (!loader.listUnmovedExtents().isEmpty()) {
-            Extent.moveFiles(disk, loader.listUnmovedExtents());
-            loader.getWalReader().removeExtents(loader.listUnmovedExtents());
-        }
+        completeExtentMoves(disk, loader);
+        quarantineUnassignedExtents(context, loader.getCheckpoint());
         context.metrics().historyRepairs.add(loader.getRepairCount());
         Set<Long> addresses = loader.getWalReader().getUnverifiedBatchAddresses();
         int salvagedFrameCount = loader.getWalReader().getSalvagedFrameCount();
@@ -55,6 +53,45 @@ final class StoreRecovery {
         return new Result(loader, damage);
     }
 
+    private static void completeExtentMoves(Disk disk, StoreLoader loader) throws IOException {
+        List<Extent> extents = loader.listUnmovedExtents();
+        for (Extent extent : extents) {
+            // A backup can hold both files. The extent was full when it was copied, and the WAL file may not have been.
+            if (extent.isMoved(disk)) {
+                disk.delete(extent.walFile().getPath());
+            }
+        }
+        Extent.moveFiles(disk, extents);
+        loader.getWalReader().removeExtents(extents);
+    }
+
+    /** Later checkpoints assign these IDs again, and WAL files repeat their headers after a restore. */
+    private static void quarantineUnassignedExtents(StoreContext context, Checkpoint checkpoint) throws IOException {
+        Disk disk = context.disk();
+        List<String> paths = new OrphanFiles(disk, checkpoint, true, _ -> false).listUnassignedExtents();
+        if (paths.isEmpty()) {
+            return;
+        }
+        LOG.warn(
+                "Moving extentCount={} that are newer than the checkpoint to directory={}, from path={} on",
+                paths.size(),
+                DataDirectory.QUARANTINE,
+                paths.getFirst());
+        String label = createQuarantineLabel(context);
+        for (String path : paths) {
+            disk.rename(path, DataDirectory.getQuarantinePath(path, label));
+        }
+        FileIo.syncDirectory(disk, DataDirectory.QUARANTINE);
+        paths.stream()
+                .map(path -> path.substring(0, path.lastIndexOf('/')))
+                .distinct()
+                .forEach(directory -> FileIo.syncDirectory(disk, directory));
+    }
+
+    private static String createQuarantineLabel(StoreContext context) {
+        return "recovery-" + context.loop().getWallClockMs();
+    }
+
     /**
      * Quarantines what cannot be replayed, checkpoints the verified state together with the damage, and continues the WAL
      * at an address above all existing frames, so that none of them ever validates.
@@ -67,7 +104,7 @@ final class StoreRecovery {
                         + " from their leaders; the unusable files are in directory={}",
                 end.sequence(),
                 DataDirectory.QUARANTINE);
-        String label = "recovery-" + context.loop().getWallClockMs();
+        String label = createQuarantineLabel(context);
         List<String> unidentifiedPaths = loader.getWalReader().getUnidentifiedPaths();
         List<String> copiedPaths = new ArrayList<>(unidentifiedPaths);
         long restartAddress = end.address();

@@ -2,6 +2,8 @@ package io.epochlog.storage;
 
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /**
  * A preallocated file that holds a range of WAL addresses after its header block. The header is this record, mirrored
@@ -12,6 +14,26 @@ import io.epochlog.runtime.disk.Disk;
 public record WalFile(int number, long startAddress, int capacityBytes) {
     static final int HEADER_BYTES = 512;
     static final MirroredRecord<WalFile> FORMAT = new MirroredRecord<>(0x454C574C, 1, Codec.deriveFrom(WalFile.class));
+
+    /**
+     * Follows the header if the file gets a successor before it is full. Releases before 0.3.0 give no such guarantee; they
+     * ignore the marker, and erase it from their last file when they start.
+     */
+    static final long SUCCESSOR_MARKER = 0x454C574C4E455854L;
+
+    /** Reads the start of {@code path} into the aligned {@code block}, and verifies its size against the header. Blocks. */
+    static WalFile readHeader(Disk disk, String path, ByteBuffer block) throws DamagedDataException, IOException {
+        FileIo.readRange(disk, path, true, block.clear(), 0);
+        WalFile file = FORMAT.decodeValue(block.slice(0, Math.min(block.limit(), HEADER_BYTES)), path);
+        if (FileIo.getFileSize(disk, path) < file.getSizeBytes()) {
+            throw new DamagedDataException("path=" + path + " is shorter than its header=" + file + " states");
+        }
+        return file;
+    }
+
+    long getSizeBytes() {
+        return getFilePosition(getEndAddress());
+    }
 
     String getPath() {
         return DataDirectory.WAL + "/" + number + ".wal";

@@ -7,9 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +18,9 @@ import org.slf4j.LoggerFactory;
  * Writes frames to the WAL files, recycles files below the checkpoint, and preallocates more as the load needs them.
  * Confined to the WAL thread, except for {@link #listUsedFiles}.
  *
- * <p>Invariant: the files in use cover consecutive addresses, and a file's header is durable before any frame in it.
+ * <p>Invariant: the files in use cover consecutive addresses. Before any byte of a frame is written, files with durable
+ * headers cover the whole frame and the address after it. The WAL therefore never ends where its files end, which lets
+ * {@link WalReader#isLastFileMissing} tell a deleted file from the end of the WAL.
  */
 final class WalFileSet {
     private static final Logger LOG = LoggerFactory.getLogger(WalFileSet.class);
@@ -30,8 +33,10 @@ final class WalFileSet {
     private final ByteBuffer zeros;
     private final Deque<WalFile> usedFiles = new ArrayDeque<>();
     private final Deque<WalFile> freeFiles = new ArrayDeque<>();
-    private @Nullable WalFile currentFile;
-    private @Nullable DiskFile currentHandle;
+
+    /** A file stays open until it is full, so that its deletion does not delay writes. */
+    private final Map<WalFile, DiskFile> openHandles = new HashMap<>();
+
     private int nextFileNumber;
     private long totalCapacityBytes;
     private boolean preallocating;
@@ -63,6 +68,7 @@ final class WalFileSet {
 
     /** Writes and syncs a range of {@code view}. After an {@link IOException} the same range can be written again. */
     void writeDurably(CacheView view, long startAddress, long endAddress) throws IOException {
+        assignFiles(startAddress, endAddress);
         for (long address = startAddress; address < endAddress; ) {
             WalFile file = findOrAssignFile(address);
             DiskFile handle = openFile(file);
@@ -70,6 +76,9 @@ final class WalFileSet {
             writeRange(handle, file, view, address, fileEndAddress);
             address = fileEndAddress;
             FileIo.syncFile(handle, file.getPath());
+            if (address == file.getEndAddress()) {
+                closeFile(file);
+            }
         }
         durableAddress = endAddress;
     }
@@ -85,7 +94,7 @@ final class WalFileSet {
                 continue;
             }
             // A checkpoint moves an adopted file shortly before it releases it, so a full file gets a second check.
-            if (file.equals(usedFiles.getLast()) || absentFiles.contains(file)) {
+            if (file.getEndAddress() > durableAddress || absentFiles.contains(file)) {
                 restoreFile(file, view, checkpointedAddress);
                 listener.accept(file.getPath());
             } else {
@@ -96,16 +105,19 @@ final class WalFileSet {
     }
 
     private boolean isComplete(WalFile file) throws IOException {
-        return FileIo.getFileSize(disk, file.getPath()) >= file.getFilePosition(file.getEndAddress());
+        return FileIo.getFileSize(disk, file.getPath()) >= file.getSizeBytes();
     }
 
     /** The file appears with all its frames, because one without them would look like the end of the WAL. */
     private void restoreFile(WalFile file, CacheView view, long checkpointedAddress) throws IOException {
         long startAddress = Math.max(file.startAddress(), checkpointedAddress);
         long endAddress = Math.min(file.getEndAddress(), durableAddress);
-        createFile(file, false, handle -> writeRange(handle, file, view, startAddress, endAddress));
         // The open handle may belong to the deleted file.
-        currentFile = null;
+        closeFile(file);
+        createFile(file, false, handle -> writeRange(handle, file, view, startAddress, endAddress));
+        if (file.getEndAddress() > durableAddress) {
+            openFile(file);
+        }
     }
 
     private static void writeRange(DiskFile handle, WalFile file, CacheView view, long startAddress, long endAddress)
@@ -113,18 +125,27 @@ final class WalFileSet {
         for (long address = startAddress; address < endAddress; ) {
             ByteBuffer slice = view.getSlice(address, endAddress);
             int length = slice.remaining();
+            // Writing the last block would give a truncated file its full size, and hide the hole from isComplete.
+            if (address + length == file.getEndAddress() && handle.getSize() < file.getSizeBytes()) {
+                throw new IOException("path=" + file.getPath() + " was truncated and is not restored yet");
+            }
             handle.write(slice, file.getFilePosition(address));
             address += length;
         }
     }
 
     /**
-     * Makes the last frame and the last file header durable, at start-up. A killed process can leave them readable but
+     * Makes the last frame and the headers from there on durable, at start-up. A killed process can leave them readable but
      * unsynced, and after a failed fsync another fsync alone would not save them. The bytes do not change.
      */
-    void rewriteTail(CacheView view, long frameAddress, long endAddress) throws IOException {
-        if (!usedFiles.isEmpty()) {
-            writeHeader(usedFiles.getLast());
+    void rewriteTail(CacheView view, long frameAddress, long endAddress, long lastAssignedAddress) throws IOException {
+        List<WalFile> existingFiles = List.copyOf(usedFiles);
+        // The file of an earlier release needs its successor before it gets the marker.
+        assignFiles(endAddress, lastAssignedAddress);
+        for (WalFile file : existingFiles) {
+            if (file.getEndAddress() > frameAddress) {
+                writeHeader(file);
+            }
         }
         writeDurably(view, frameAddress, endAddress);
     }
@@ -159,6 +180,13 @@ final class WalFileSet {
         usedFilesCopy = List.copyOf(usedFiles);
     }
 
+    /** Makes the files in use cover the addresses from {@code startAddress} to {@code lastAddress}, inclusive. */
+    private void assignFiles(long startAddress, long lastAddress) throws IOException {
+        for (long address = startAddress; address <= lastAddress; ) {
+            address = findOrAssignFile(address).getEndAddress();
+        }
+    }
+
     private WalFile findOrAssignFile(long address) throws IOException {
         for (WalFile file : usedFiles.reversed()) {
             if (file.startAddress() <= address && address < file.getEndAddress()) {
@@ -173,6 +201,8 @@ final class WalFileSet {
             createFile(freeFile, adopting, _ -> {});
         }
         WalFile file = new WalFile(freeFile.number(), address, freeFile.capacityBytes());
+        // The handle of a failed attempt may belong to a deleted file.
+        closeFile(file);
         writeHeader(file);
         freeFiles.removeFirst();
         usedFiles.add(file);
@@ -190,18 +220,19 @@ final class WalFileSet {
     }
 
     private DiskFile openFile(WalFile file) throws IOException {
-        DiskFile handle = currentHandle;
-        if (handle != null && file.equals(currentFile)) {
-            return handle;
+        DiskFile handle = openHandles.get(file);
+        if (handle == null) {
+            handle = disk.openExistingDirect(file.getPath());
+            openHandles.put(file, handle);
         }
-        currentHandle = null;
+        return handle;
+    }
+
+    private void closeFile(WalFile file) throws IOException {
+        DiskFile handle = openHandles.remove(file);
         if (handle != null) {
             handle.close();
         }
-        handle = disk.openDirect(file.getPath());
-        currentHandle = handle;
-        currentFile = file;
-        return handle;
     }
 
     /** Doubles the total capacity until files reach their full size, so that an idle broker's WAL stays small. */
@@ -265,6 +296,7 @@ final class WalFileSet {
     private static ByteBuffer encodeHeader(WalFile file, ByteBuffer block) {
         return block.clear()
                 .put(WalFile.FORMAT.encodeValue(file, WalFile.HEADER_BYTES))
+                .putLong(WalFile.SUCCESSOR_MARKER)
                 .clear();
     }
 

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ public final class WalLogStore implements LogStore {
     private final WalWriter wal;
     private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
     private final AppendStallTracker stallTracker = new AppendStallTracker();
+    private final StartupVerifier verifier;
     private DirectoryIdentity identity;
 
     private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal) {
@@ -38,6 +40,7 @@ public final class WalLogStore implements LogStore {
         this.journal = journal;
         state = journal.getState();
         wal = journal.getWal();
+        verifier = new StartupVerifier(context, journal);
         state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
     }
 
@@ -75,7 +78,7 @@ public final class WalLogStore implements LogStore {
 
             checkpointer.requestCleanup();
             MissingSegmentSearch search = new MissingSegmentSearch(
-                    context, List.copyOf(store.state.getLogs()).iterator(), journal::reportDamage);
+                    context, List.copyOf(store.state.getLogs()).iterator(), journal::reportDamage, store.verifier);
             runtime.loop().scheduleMs(settings.checkpointDelayMs(), search::checkNextLog);
         }
         runtime.loop().execute(checkpointer::startCheckpointIfDue);
@@ -191,6 +194,15 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public void awaitVerifiedLog(PartitionId partitionId, boolean readsAllRecords, int sourceId, Runnable callback) {
+        LogState log = Objects.requireNonNull(state.findLog(partitionId));
+        if (readsAllRecords) {
+            verifier.requestFullCheck(log);
+        }
+        verifier.awaitChecks(log, () -> journal.getRepairs().awaitRepair(log, sourceId, callback));
+    }
+
+    @Override
     public QuarantineDirectory getQuarantine() {
         return new QuarantineDirectory(context);
     }
@@ -238,6 +250,7 @@ public final class WalLogStore implements LogStore {
 
     /** Starts to look for deleted files, and to restore them. Call it once. */
     public void startFileMonitors() {
+        verifier.startDueChecks();
         DirectoryMonitor directoryMonitor = new DirectoryMonitor(context, journal, () -> identity);
         LostSegmentMonitor segmentMonitor = new LostSegmentMonitor(context, journal);
         context.loop().repeatEveryMs(DirectoryMonitor.CHECK_INTERVAL_MS, () -> {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +30,10 @@ final class WalReader {
     private final TailCache cache;
     private final List<WalFile> files = new ArrayList<>();
     private final List<String> unidentifiedPaths = new ArrayList<>();
+
+    /** The files without {@link WalFile#SUCCESSOR_MARKER}. */
+    private final Set<WalFile> unmarkedFiles = new HashSet<>();
+
     private long loadedAddress;
     private long lastFrameAddress;
     private boolean unreadable;
@@ -132,16 +137,39 @@ final class WalReader {
         return false;
     }
 
+    /** Returns the address after the incomplete frame at {@code end}, the result of {@link #readFrames}, or else that of {@code end}. */
+    long findLastAssignedAddress(WalCursor end) {
+        WalFrames.Header incompleteFrame = loadedAddress < end.address() + Disk.BLOCK_SIZE
+                ? null
+                : WalFrames.parseHeader(cache.getView().getSlice(end.address(), loadedAddress), end.address(), salt);
+        return (incompleteFrame == null ? end : incompleteFrame.end()).address();
+    }
+
+    /** Returns whether no file covers {@link #findLastAssignedAddress}. By the invariant of {@link WalFileSet}, no crash causes that. */
+    boolean isLastFileMissing(WalCursor end) {
+        long address = findLastAssignedAddress(end);
+        boolean writtenByEarlierRelease = !files.isEmpty()
+                && files.getLast().getEndAddress() >= end.address()
+                && end.address() > 0
+                && unmarkedFiles.contains(files.getLast());
+        if (findFile(address) != null || writtenByEarlierRelease) {
+            return false;
+        }
+        LOG.error("The WAL file for address={} is missing from directory={}", address, DataDirectory.WAL);
+        return true;
+    }
+
     private void readFileHeader(String path) throws IOException {
         try {
-            ByteBuffer header = FileIo.readRange(disk, path, true, disk.allocateAligned(Disk.BLOCK_SIZE), 0);
-            WalFile file =
-                    WalFile.FORMAT.decodeValue(header.limit(Math.min(header.limit(), WalFile.HEADER_BYTES)), path);
-            if (!file.getPath().equals(path)
-                    || FileIo.getFileSize(disk, path) < file.getFilePosition(file.getEndAddress())) {
+            ByteBuffer block = disk.allocateAligned(Disk.BLOCK_SIZE);
+            WalFile file = WalFile.readHeader(disk, path, block);
+            if (!file.getPath().equals(path)) {
                 throw new DamagedDataException("path=" + path + " does not match header=" + file);
             }
             files.add(file);
+            if (block.getLong(WalFile.HEADER_BYTES) == 0) {
+                unmarkedFiles.add(file);
+            }
         } catch (DamagedDataException e) {
             LOG.error("Damaged WAL file: {}", e.getMessage());
             unidentifiedPaths.add(path);

@@ -158,7 +158,8 @@ class RecoveryTest {
         writeTwoFrames();
         fixture.damageWalFrame(0);
         fixture.openStore();
-        assertThat(fixture.disk.listFiles("quarantine")).hasSize(2);
+        // Each frame fills one file, and the third file is assigned to the address after them.
+        assertThat(fixture.disk.listFiles("quarantine")).hasSize(3);
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isTrue();
         fixture.beginIncarnation();

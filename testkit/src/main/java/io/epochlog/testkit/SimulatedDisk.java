@@ -9,9 +9,12 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** An in-memory {@link Disk} with the weakest guarantees that the interface allows, for one thread. */
@@ -185,6 +188,14 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public DiskFile openExistingDirect(String path) throws IOException {
+        if (!exists(path)) {
+            throw new NoSuchFileException(path);
+        }
+        return openDirect(path);
+    }
+
+    @Override
     public DiskFile openForReading(String path, boolean direct) throws IOException {
         readFaults.checkOpen();
         if (!exists(path)) {
@@ -332,6 +343,20 @@ public final class SimulatedDisk implements Disk {
         private final DirectoryTree tree = new DirectoryTree();
 
         private Snapshot() {}
+
+        /** Returns a backup whose {@code selectedPaths} were copied at the time of {@code other}. It has the directories of both. */
+        public Snapshot replaceFiles(Snapshot other, Predicate<String> selectedPaths) {
+            Map<String, Inode> entries = new TreeMap<>(tree.getEntries());
+            entries.keySet().removeIf(path -> !tree.isDirectory(path) && selectedPaths.test(path));
+            other.tree.getEntries().forEach((path, inode) -> {
+                if (inode.isDirectory() || selectedPaths.test(path)) {
+                    entries.put(path, inode);
+                }
+            });
+            Snapshot result = new Snapshot();
+            result.tree.replaceEntries(entries);
+            return result;
+        }
     }
 
     private final class OpenFile implements DiskFile {

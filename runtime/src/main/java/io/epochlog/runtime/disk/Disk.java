@@ -22,6 +22,13 @@ public interface Disk {
     DiskFile openDirect(String path) throws IOException;
 
     /**
+     * Like {@link #openDirect}, for a file whose earlier content the caller relies on.
+     *
+     * @throws java.nio.file.NoSuchFileException if the file is absent; it is never created
+     */
+    DiskFile openExistingDirect(String path) throws IOException;
+
+    /**
      * Opens a file for reading only, like {@link #openDirect} if {@code direct}.
      *
      * @throws java.nio.file.NoSuchFileException if the file is absent; it is never created

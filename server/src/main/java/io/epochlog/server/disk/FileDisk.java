@@ -80,6 +80,14 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public DiskFile openExistingDirect(String path) throws IOException {
+        checkBlockSize();
+        return new ChannelFile(
+                FileChannel.open(resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE, DIRECT),
+                BLOCK_SIZE);
+    }
+
+    @Override
     public DiskFile openForReading(String path, boolean direct) throws IOException {
         if (!direct) {
             return openReadOnly(resolvePath(path));

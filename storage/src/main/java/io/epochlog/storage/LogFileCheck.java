@@ -1,0 +1,106 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** One check that a log's files hold what the manifest lists. It has one read in progress. Confined to the state thread. */
+final class LogFileCheck {
+    /** Well below the limit on a log's marks. The rest of the log then becomes one mark, which its repair verifies. */
+    private static final int MAX_FINDING_COUNT = 256;
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final LogState log;
+    private final PartitionId partitionId;
+    private final long endOffset;
+    private final Runnable onComplete;
+    private int findingCount;
+
+    LogFileCheck(StoreContext context, StoreJournal journal, LogState log, Runnable onComplete) {
+        this.context = context;
+        this.journal = journal;
+        this.log = log;
+        this.onComplete = onComplete;
+        partitionId = log.getPartitionId();
+        endOffset = log.getStoredLog().getEndOffset();
+    }
+
+    /** Reads what the last checkpoints wrote, which files that were copied before the manifest lack. Reports no damage. */
+    void checkNewestFiles(Runnable onFailure) {
+        StoredLog storedLog = log.getStoredLog();
+        context.readInBackground(
+                partitionId,
+                ReadPriority.CONSUMER,
+                reader -> verifyNewestFiles(reader, storedLog),
+                _ -> onComplete.run(),
+                _ -> {
+                    onFailure.run();
+                    onComplete.run();
+                },
+                null);
+    }
+
+    /** Reads all segments, extents and producer files, and reports their damage. */
+    void checkAllFiles() {
+        verifyChunks(0);
+    }
+
+    private StoredLog verifyNewestFiles(SegmentReader reader, StoredLog storedLog) throws DamagedDataException {
+        List<Segment> segments = storedLog.segments().reversed();
+        Set<Segment> newestSegments = new LinkedHashSet<>();
+        segments.stream().findFirst().ifPresent(newestSegments::add);
+        segments.stream().filter(Segment::hasExtents).findFirst().ifPresent(newestSegments::add);
+        // A repair writes new files inside the log.
+        segments.stream().max(Comparator.comparingLong(Segment::fileId)).ifPresent(newestSegments::add);
+        for (Segment segment : newestSegments) {
+            SegmentInspector inspector = new SegmentInspector(reader, partitionId, segment);
+            if (!inspector.hasAllFiles()) {
+                throw new DamagedDataException("path=" + segment.getPath(partitionId) + " is short or lacks an extent");
+            }
+            inspector.verifyChunks(segment.endOffset() - 1);
+        }
+        for (ProducerRun run : storedLog.listProducerFiles()) {
+            run.readVerifiedBlocks(reader.getDisk(), partitionId, Math.max(0, run.blockCount() - 1), 1);
+        }
+        return storedLog;
+    }
+
+    private void verifyChunks(long minOffset) {
+        StoredLog storedLog = log.getStoredLog();
+        long offset = Math.max(minOffset, storedLog.start().offset());
+        if (log.isDeleted() || offset >= Math.min(endOffset, storedLog.getEndOffset())) {
+            new ProducerFileCheck(context, journal, log, ReadPriority.REBUILD, onComplete, null).verifyFiles();
+            return;
+        }
+        List<Segment> segments = storedLog.listSegmentsFrom(offset);
+        if (findingCount == MAX_FINDING_COUNT) {
+            segments.forEach(segment -> journal.reportDamage(
+                    log,
+                    new DamagedDataException("path=" + segment.getPath(partitionId) + " follows findingCount="
+                                    + findingCount + " damaged ranges")
+                            .locateIn(segment, offset, Long.MAX_VALUE)));
+            verifyChunks(endOffset);
+            return;
+        }
+        long generation = log.getGeneration();
+        context.readInBackground(
+                partitionId,
+                ReadPriority.REBUILD,
+                reader -> new SegmentInspector(reader, partitionId, segments.getFirst()).verifyChunks(offset),
+                intact -> verifyChunks(intact.endOffset()),
+                damage -> {
+                    if (generation != log.getGeneration()) {
+                        verifyChunks(offset);
+                        return;
+                    }
+                    findingCount++;
+                    journal.reportDamage(log, damage);
+                    verifyChunks(Objects.requireNonNull(damage.getRange()).endOffset());
+                },
+                null);
+    }
+}

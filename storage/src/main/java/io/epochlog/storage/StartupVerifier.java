@@ -1,0 +1,112 @@
+package io.epochlog.storage;
+
+import io.epochlog.metadata.PartitionId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest files, and at
+ * most one full check: if that fails, or on request. Confined to the state thread.
+ */
+final class StartupVerifier {
+    private static final int MAX_NEWEST_FILE_CHECK_COUNT = 16;
+    private static final int MAX_FULL_CHECK_COUNT = 2;
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final Map<PartitionId, Progress> progressByPartition = new HashMap<>();
+    private final CheckQueue newestFileChecks = new CheckQueue(MAX_NEWEST_FILE_CHECK_COUNT, this::checkNewestFiles);
+    private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT, this::checkAllFiles);
+
+    private static final class Progress {
+        int pendingCheckCount;
+        boolean fullCheckRequested;
+
+        @Nullable
+        Runnable callback;
+    }
+
+    StartupVerifier(StoreContext context, StoreJournal journal) {
+        this.context = context;
+        this.journal = journal;
+        for (LogState log : journal.getState().getLogs()) {
+            // Without range repair, StoreLoader has checked the files, none of which is preallocated.
+            if (journal.isRangeRepairEnabled() && log.getStoredLog().hasProducerState()) {
+                Progress progress = new Progress();
+                progressByPartition.put(log.getPartitionId(), progress);
+                newestFileChecks.addCheck(log, progress);
+            }
+        }
+    }
+
+    void startDueChecks() {
+        newestFileChecks.startDueChecks();
+        fullChecks.startDueChecks();
+    }
+
+    void requestFullCheck(LogState log) {
+        Progress progress = progressByPartition.get(log.getPartitionId());
+        if (progress != null && !progress.fullCheckRequested) {
+            progress.fullCheckRequested = true;
+            fullChecks.addCheck(log, progress);
+            startDueChecks();
+        }
+    }
+
+    /** Runs {@code callback}, possibly inside the call, once no check of the log is pending. A later call replaces it. */
+    void awaitChecks(LogState log, Runnable callback) {
+        Progress progress = progressByPartition.get(log.getPartitionId());
+        if (progress == null || progress.pendingCheckCount == 0) {
+            callback.run();
+        } else {
+            progress.callback = callback;
+            startDueChecks();
+        }
+    }
+
+    private void checkNewestFiles(LogState log, Runnable onComplete) {
+        new LogFileCheck(context, journal, log, onComplete).checkNewestFiles(() -> requestFullCheck(log));
+    }
+
+    private void checkAllFiles(LogState log, Runnable onComplete) {
+        new LogFileCheck(context, journal, log, onComplete).checkAllFiles();
+    }
+
+    private final class CheckQueue {
+        private final int maxRunningCount;
+        private final BiConsumer<LogState, Runnable> check;
+        private final Deque<Runnable> waitingChecks = new ArrayDeque<>();
+        private int runningCount;
+
+        CheckQueue(int maxRunningCount, BiConsumer<LogState, Runnable> check) {
+            this.maxRunningCount = maxRunningCount;
+            this.check = check;
+        }
+
+        void addCheck(LogState log, Progress progress) {
+            progress.pendingCheckCount++;
+            waitingChecks.add(() -> check.accept(log, () -> context.loop().execute(() -> completeCheck(progress))));
+        }
+
+        void startDueChecks() {
+            while (runningCount < maxRunningCount && !waitingChecks.isEmpty()) {
+                runningCount++;
+                waitingChecks.removeFirst().run();
+            }
+        }
+
+        private void completeCheck(Progress progress) {
+            runningCount--;
+            startDueChecks();
+            Runnable callback = progress.callback;
+            if (--progress.pendingCheckCount == 0 && callback != null) {
+                progress.callback = null;
+                callback.run();
+            }
+        }
+    }
+}
