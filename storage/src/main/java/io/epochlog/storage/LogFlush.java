@@ -65,7 +65,8 @@ final class LogFlush {
             throws IOException {
         ByteBuffer installedState = log.startProducers().content();
         if (installedState != null) {
-            ProducerSnapshot snapshot = writeSnapshot(log.start().offset(), installedState);
+            ProducerSnapshot snapshot = writeSnapshot(log.start().offset(), installedState)
+                    .withDroppedTimestamps(log.startProducers().droppedTimestamps());
             log = new StoredLog(log.start(), log.segments(), log.batchEpochs(), snapshot, snapshot, 0);
         }
         try {
@@ -127,7 +128,8 @@ final class LogFlush {
             dropSegments(
                     prefix.producerFile() != null
                             ? prefix.toProducerSnapshot()
-                            : writeSnapshot(prefix.offset(), prefix.producerState()));
+                            : writeSnapshot(prefix.offset(), prefix.producerState())
+                                    .withDroppedTimestamps(prefix.droppedTimestamps()));
             dropRecentSnapshotIfDamaged();
         }
     }
@@ -180,8 +182,11 @@ final class LogFlush {
         dropSegments(convertSnapshot(openStoredProducers().advanceSnapshot(offset, runWriter), IndexCursor.START));
     }
 
-    /** Drops the segments below the offset of {@code snapshot}, a segment boundary. */
-    private void dropSegments(ProducerSnapshot snapshot) {
+    /** Drops the segments below the offset of {@code producers}, a segment boundary. */
+    private void dropSegments(ProducerSnapshot producers) {
+        ProducerSnapshot snapshot = producers.droppedTimestamps() != null
+                ? producers
+                : producers.withDroppedTimestamps(log.computeTimestampsBelow(producers.offset()));
         int droppedCount =
                 log.segments().size() - log.listSegmentsFrom(snapshot.offset()).size();
         List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);
@@ -278,7 +283,8 @@ final class LogFlush {
                 runs.isEmpty() ? 0 : runs.getFirst().blockCount(),
                 indexCursor,
                 null,
-                List.of());
+                List.of(),
+                null);
     }
 
     private ProducerSnapshot writeSnapshot(long offset, ByteBuffer content) throws IOException {
@@ -287,6 +293,12 @@ final class LogFlush {
             runWriter.writeBlocks(fileId, 0, content);
         }
         return new ProducerSnapshot(
-                offset, fileId, content.remaining() / ProducerBlocks.BLOCK_BYTES, IndexCursor.START, null, List.of());
+                offset,
+                fileId,
+                content.remaining() / ProducerBlocks.BLOCK_BYTES,
+                IndexCursor.START,
+                null,
+                List.of(),
+                null);
     }
 }

@@ -363,8 +363,12 @@ final class WalPartitionLog implements PartitionLog {
                 source.remaining());
         ByteBuffer content =
                 ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
-        LogSnapshot copy =
-                new LogSnapshot(snapshot.offset(), List.copyOf(snapshot.history()), content, snapshot.producerFile());
+        LogSnapshot copy = new LogSnapshot(
+                snapshot.offset(),
+                List.copyOf(snapshot.history()),
+                content,
+                snapshot.producerFile(),
+                snapshot.droppedTimestamps());
         removeSuffix(getLogStartOffset(), quarantine, () -> applySnapshot(copy), () -> {
             journal.getProducerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
             onApplied.run();
