@@ -6,7 +6,6 @@ import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.protocol.types.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the subscriptions and assignments that classic consumers embed in their requests, at a bounded cost. */
@@ -33,25 +32,25 @@ final class EmbeddedProtocol {
         }
     }
 
-    /** Returns null if {@code bytes} are malformed, and throws INVALID_REQUEST if they have too many names or collisions. */
+    /** Returns null if {@code bytes} are malformed, and throws INVALID_REQUEST if they have too many names. */
     static @Nullable ConsumerProtocolSubscription parseSubscription(byte[] bytes) {
-        return parseMessage(bytes, new ConsumerProtocolSubscription(), ConsumerProtocolSubscription.SCHEMAS);
+        return parseMessage(bytes, new ConsumerProtocolSubscription());
     }
 
     static @Nullable ConsumerProtocolAssignment parseAssignment(byte[] bytes) {
         return bytes.length == 0
                 ? new ConsumerProtocolAssignment()
-                : parseMessage(bytes, new ConsumerProtocolAssignment(), ConsumerProtocolAssignment.SCHEMAS);
+                : parseMessage(bytes, new ConsumerProtocolAssignment());
     }
 
-    private static <T extends ApiMessage> @Nullable T parseMessage(byte[] bytes, T message, Schema[] schemas) {
+    private static <T extends ApiMessage> @Nullable T parseMessage(byte[] bytes, T message) {
         try {
             BoundedReader reader = new BoundedReader(bytes);
             short version = (short) Math.min(reader.readShort(), message.highestSupportedVersion());
             if (version < 0) {
                 return null;
             }
-            new CollisionScanner(reader.buffer().duplicate(), MAX_NAME_COUNT, 0, 1).scanMessage(schemas[version]);
+
             message.read(reader, version);
             return message;
         } catch (InvalidRequestException exception) {

@@ -152,11 +152,11 @@ class MemoryLimitTest {
         assertThat(createClient("x".repeat(513)).commitOffset(1, 0)).isEqualTo(Errors.INVALID_GROUP_ID);
         assertThat(createClient("x".repeat(512)).commitOffset(1, 0)).isEqualTo(Errors.NONE);
         ClassicMember member = new ClassicMember(fixture, 9);
-        member.subscriptionOverride = ByteBuffer.allocate(60_000)
+        member.subscriptionOverride = ByteBuffer.allocate(130_000)
                 .putShort((short) 1)
                 .putInt(0)
                 .putInt(-1)
-                .putInt(9_000)
+                .putInt(EmbeddedProtocol.MAX_NAME_COUNT + 1)
                 .array();
         assertThat(fixture.awaitResponse(member.sendJoin()).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
         member.subscriptionOverride = null;

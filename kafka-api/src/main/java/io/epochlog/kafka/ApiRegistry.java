@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The served APIs, and therefore the advertised ones. Every request that the {@link InPlaceDispatcher} does not take passes through {@link #decodeFrame}, which applies the entry limit and the {@link AccessGate}. Filled before the first session, then read by all threads. */
 final class ApiRegistry implements Session.FrameDecoder {
-    /** A smaller frame cannot decode to much memory, so its entries are not counted. */
-    private static final int MIN_COUNTED_FRAME_BYTES = 16 * 1024;
-    /** A smaller frame has too few keys for their collisions to take long. */
-    private static final int MIN_COLLIDING_FRAME_BYTES = 1_536;
+    /** Thousands of consumers each keep a Fetch request waiting, and its cursors have their own budget. */
+    private static final int SMALL_FETCH_BYTES = 16 * 1024;
+
+    private static final int SMALL_FETCH_ENTRY_BYTES = 64;
 
     /** The size of a partition ID, the element of the operator protocol's lists. */
     private static final int OPERATOR_ENTRY_BYTES = 20;
@@ -124,15 +124,13 @@ final class ApiRegistry implements Session.FrameDecoder {
             short headerVersion = apiKey == OperatorProtocol.API_KEY
                     ? OperatorProtocol.REQUEST_HEADER_VERSION
                     : ApiKeys.forId(apiKey).requestHeaderVersion(version);
-            ByteBuffer countedFrame = sizeBytes >= MIN_COUNTED_FRAME_BYTES ? frame.duplicate() : null;
+            int entryBytes = apiKey == ApiKeys.FETCH.id && sizeBytes < SMALL_FETCH_BYTES
+                    ? SMALL_FETCH_ENTRY_BYTES
+                    : EntryCounter.ENTRY_HEAP_BYTES;
+            sizeBytes += Exchange.HEAP_BYTES + entryBytes * countEntries(frame.duplicate(), headerVersion);
             header = new RequestHeaderData(new ByteBufferAccessor(frame), headerVersion);
-            if (sizeBytes >= MIN_COLLIDING_FRAME_BYTES && apiKey != OperatorProtocol.API_KEY) {
-                KeyCollisionCheck.checkRequest(ApiKeys.forId(apiKey), version, frame.duplicate(), maxEntryCount);
-            }
-            if (countedFrame != null) {
-                sizeBytes += EntryCounter.ENTRY_HEAP_BYTES * countEntries(countedFrame, headerVersion);
-            }
         } else if (apiKey == ApiKeys.API_VERSIONS.id) {
+            sizeBytes += Exchange.HEAP_BYTES;
             // Version negotiation: of a future version, only the fixed start of the header can be parsed.
             header = new RequestHeaderData()
                     .setRequestApiKey(apiKey)

@@ -2,6 +2,7 @@ package io.epochlog.kafka;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
@@ -15,9 +16,14 @@ final class EntryCounter extends ByteBufferAccessor {
     /** The heap that one entry takes as request, state and response. */
     static final int ENTRY_HEAP_BYTES = 256;
 
+    /** A topic's name is compared or copied for each of its partitions. Valid names stay far below this total. */
+    private static final long MAX_REPEATED_NAME_BYTES = 128 << 20;
+
     private final int maxEntryCount;
     private int lastLength;
     private long entryCount;
+    private int lastStringBytes;
+    private long repeatedNameBytes;
 
     EntryCounter(ByteBuffer buffer, int maxEntryCount) {
         super(buffer);
@@ -42,8 +48,25 @@ final class EntryCounter extends ByteBufferAccessor {
     }
 
     @Override
+    public String readString(int length) {
+        lastStringBytes = length;
+        return super.readString(length);
+    }
+
+    @Override
+    public Uuid readUuid() {
+        lastStringBytes = 0;
+        return super.readUuid();
+    }
+
+    @Override
     public int remaining() {
         addEntries(Math.max(0, lastLength));
+        repeatedNameBytes += (long) lastStringBytes * Math.max(0, lastLength);
+        if (repeatedNameBytes > MAX_REPEATED_NAME_BYTES) {
+            throw new InvalidRequestException(
+                    "the request has too many entries for a name of length=" + lastStringBytes);
+        }
         return super.remaining();
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to the state thread.
  */
 final class InPlaceDispatcher {
-    /** Below the number of entries at which the entry limit or the {@link KeyCollisionCheck} can refuse a request. */
+    /** Below the number of entries at which the entry limit can refuse a request. */
     private static final int MAX_TOPIC_COUNT = 64;
 
     private static final int MAX_PARTITION_COUNT = 1024;

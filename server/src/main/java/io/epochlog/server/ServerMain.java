@@ -1,5 +1,6 @@
 package io.epochlog.server;
 
+import io.epochlog.groups.KeyedCollectionInstaller;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
@@ -28,6 +29,7 @@ public final class ServerMain {
     public static void runNode(Path configFile) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         try {
+            KeyedCollectionInstaller.installCollections();
             HostResolver.configureJvmCache();
             Logging.configureLogging();
             SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);

@@ -172,6 +172,43 @@ class SecurePortsTest {
         waitForLogText("client.max.request.entries=50000");
     }
 
+    /** Each byte is one read. If each kept its read buffer, they would exceed the direct memory. */
+    @Test
+    void survivesTlsRecordsThatArriveOneByteAtATime() throws Exception {
+        for (int port : new int[] {kafkaPort, broker.peerPort()}) {
+            List<Socket> senders = new ArrayList<>();
+            for (int index = 0; index < MAX_CONNECTIONS / 2; index++) {
+                senders.add(connect(port));
+                senders.getLast().setTcpNoDelay(true);
+                senders.getLast().getOutputStream().write(new byte[] {22, 3, 1, 0x40, 0});
+            }
+            for (int count = 0; count < 2_000; count++) {
+                senders.removeIf(socket -> !trySendByte(socket));
+                Thread.sleep(1);
+            }
+            closeSockets();
+        }
+        checkRoundTrip("fragmented");
+        assertThat(FIXTURE.readMetric(broker.id(), "client_connections")).isLessThan(MAX_CONNECTIONS);
+    }
+
+    @Test
+    void countsUntrustedCertificateAsAuthenticationFailure() throws Exception {
+        Path forged = cluster.getDirectory().root().resolve("forged-client.pem");
+        new CertificateAuthority("epochlog clients").issueCertificate(ClusterSecurity.ADMIN_NAME, List.of(), forged);
+        double previousCount = FIXTURE.readMetric(broker.id(), "kafka_authentication_failures_total");
+
+        assertThat(isAnswered(
+                        connectTls(createContext(forged, "ca.pem"), kafkaPort),
+                        new ApiVersionsRequest.Builder().build((short) 0)))
+                .isFalse();
+
+        assertThat(Polling.waitUntil(
+                        StockClients.TIMEOUT,
+                        () -> FIXTURE.readMetric(broker.id(), "kafka_authentication_failures_total") > previousCount))
+                .isTrue();
+    }
+
     @Test
     void closesConsumersThatTakeNoResponses() throws Exception {
         checkRoundTrip("unread");
@@ -313,6 +350,15 @@ class SecurePortsTest {
             return true;
         } catch (SocketTimeoutException e) {
             throw new UncheckedIOException(e);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static boolean trySendByte(Socket socket) {
+        try {
+            socket.getOutputStream().write(1);
+            return true;
         } catch (IOException _) {
             return false;
         }

@@ -8,8 +8,11 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicSetting;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -44,7 +47,7 @@ public final class DescribeConfigsHandler {
     public void handleRequest(Exchange exchange, DescribeConfigsRequestData request) {
         context.refresher().refreshImage(imageCurrent -> {
             DescribeConfigsResponseData response = new DescribeConfigsResponseData();
-            for (DescribeConfigsResource resource : new LinkedHashSet<>(request.resources())) {
+            for (DescribeConfigsResource resource : mergeResources(request.resources())) {
                 DescribeConfigsResult result = new DescribeConfigsResult()
                         .setResourceType(resource.resourceType())
                         .setResourceName(resource.resourceName())
@@ -54,8 +57,7 @@ public final class DescribeConfigsHandler {
                 if (error != null) {
                     result.setErrorCode(error.getCode()).setErrorMessage(error.message());
                 }
-                if (resource.configurationKeys() != null
-                        && !resource.configurationKeys().isEmpty()) {
+                if (!resource.configurationKeys().isEmpty()) {
                     result.configs()
                             .removeIf(entry -> !resource.configurationKeys().contains(entry.name()));
                 }
@@ -70,6 +72,27 @@ public final class DescribeConfigsHandler {
             }
             exchange.sendResponse(response);
         });
+    }
+
+    /** Returns each resource once, with all keys that the request names for it. No keys stand for all. */
+    private static List<DescribeConfigsResource> mergeResources(List<DescribeConfigsResource> resources) {
+        Map<DescribeConfigsResource, DescribeConfigsResource> firstResources =
+                new TreeMap<>(Comparator.comparing(DescribeConfigsResource::resourceName)
+                        .thenComparingInt(DescribeConfigsResource::resourceType));
+        List<DescribeConfigsResource> mergedResources = new ArrayList<>();
+        for (DescribeConfigsResource resource : resources) {
+            resource.setConfigurationKeys(Objects.requireNonNullElse(resource.configurationKeys(), List.of()));
+            DescribeConfigsResource first = firstResources.putIfAbsent(resource, resource);
+            if (first == null) {
+                mergedResources.add(resource);
+            } else if (first.configurationKeys().isEmpty()
+                    || resource.configurationKeys().isEmpty()) {
+                first.setConfigurationKeys(List.of());
+            } else {
+                first.configurationKeys().addAll(resource.configurationKeys());
+            }
+        }
+        return mergedResources;
     }
 
     private @Nullable ApiError addEntries(

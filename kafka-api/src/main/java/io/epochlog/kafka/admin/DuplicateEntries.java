@@ -18,13 +18,13 @@ final class DuplicateEntries<E> {
             new ApiError(Errors.INVALID_REQUEST, "the request names this resource more than once");
 
     private final Function<E, Object> keyExtractor;
-    private final Map<Object, E> firstEntries = new LinkedHashMap<>();
-    private final Set<Object> duplicateKeys = new HashSet<>();
+    private final Map<OrderedKey, E> firstEntries = new LinkedHashMap<>();
+    private final Set<OrderedKey> duplicateKeys = new HashSet<>();
 
     DuplicateEntries(Iterable<E> entries, Function<E, Object> keyExtractor) {
         this.keyExtractor = keyExtractor;
         for (E entry : entries) {
-            Object key = keyExtractor.apply(entry);
+            OrderedKey key = new OrderedKey(keyExtractor.apply(entry));
             if (firstEntries.putIfAbsent(key, entry) != null) {
                 duplicateKeys.add(key);
             }
@@ -37,6 +37,14 @@ final class DuplicateEntries<E> {
     }
 
     boolean isDuplicate(E entry) {
-        return duplicateKeys.contains(keyExtractor.apply(entry));
+        return duplicateKeys.contains(new OrderedKey(keyExtractor.apply(entry)));
+    }
+
+    /** An order keeps a hash map fast when a client sends keys with equal hash codes. */
+    private record OrderedKey(Object value) implements Comparable<OrderedKey> {
+        @Override
+        public int compareTo(OrderedKey other) {
+            return value.toString().compareTo(other.value.toString());
+        }
     }
 }

@@ -37,17 +37,20 @@ public abstract class ResponseWriter<R extends PartitionResult> {
         this.firstVersionWithLeaders = firstVersionWithLeaders;
     }
 
-    /** Returns an upper bound of what {@link #writeResponse} writes. */
+    /** Returns an upper bound of what {@link #writeResponse} writes, or {@link Integer#MAX_VALUE} if that is larger. */
     public final int computeMaxSizeBytes(List<R> results) {
-        int sizeBytes = MAX_FIXED_BYTES;
+        long sizeBytes = MAX_FIXED_BYTES;
+        for (int index = 0; index < results.size(); index = findTopicEnd(results, index)) {
+            sizeBytes += results.get(index).topicKey.name().length();
+        }
         for (int index = 0; index < results.size(); index++) {
             R result = results.get(index);
-            sizeBytes += MAX_FIXED_BYTES + result.topicKey.name().length() + computeMaxVariableBytes(result);
+            sizeBytes += MAX_FIXED_BYTES + computeMaxVariableBytes(result);
             if (result.currentLeader != null) {
                 sizeBytes += computeMaxTextBytes(result.currentLeader);
             }
         }
-        return sizeBytes;
+        return (int) Math.min(sizeBytes, Integer.MAX_VALUE);
     }
 
     /** Writes the response at the position of {@code target}. */

@@ -4,15 +4,17 @@ import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.network.Endpoint;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,7 +28,6 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ public final class MetadataHandler {
     private static final short FIRST_VERSION_WITH_NULL_NAMES = 12;
     /** With three replicas. */
     private static final long BYTES_PER_PARTITION = 42;
+
+    /** A hash set of these entries would take quadratic time for names with equal hash codes. */
+    private static final Comparator<MetadataRequestTopic> TOPIC_ORDER = Comparator.comparing(
+                    MetadataRequestTopic::topicId)
+            .thenComparing(MetadataRequestTopic::name, Comparator.nullsFirst(Comparator.naturalOrder()));
 
     private final BrokerContext context;
     private final TopicMetadataCache cache = new TopicMetadataCache();
@@ -62,6 +68,10 @@ public final class MetadataHandler {
      * that broker would make it back off exponentially, so the request waits for them.
      */
     public void handleMetadata(Exchange exchange, MetadataRequestData request) {
+        if (request.topics() != null) {
+            Set<MetadataRequestTopic> distinctTopics = new TreeSet<>(TOPIC_ORDER);
+            request.topics().removeIf(topic -> !distinctTopics.add(topic));
+        }
         context.leaders().awaitElections(() -> answerMetadata(exchange, request));
     }
 
@@ -87,7 +97,7 @@ public final class MetadataHandler {
         MetadataImage image = context.getImage();
         DescribeClusterResponseData response = new DescribeClusterResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
-                .setControllerId(chooseAdminBroker(image));
+                .setControllerId(chooseAdminBroker(image, exchange.getSession()));
         if (request.endpointType() != EndpointType.BROKER.id()) {
             exchange.sendResponse(response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
                     .setErrorMessage("only brokers speak the Kafka protocol; use bootstrap.servers"));
@@ -112,10 +122,10 @@ public final class MetadataHandler {
      * Lists the live brokers, or all of them while none is live, as after a pause of the whole cluster. librdkafka forgets
      * every broker that a response omits, and would have none left to ask.
      */
-    private MetadataResponseData describeBrokers(MetadataImage image) {
+    private MetadataResponseData describeBrokers(MetadataImage image, Session session) {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
-                .setControllerId(chooseAdminBroker(image));
+                .setControllerId(chooseAdminBroker(image, session));
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
         for (BrokerState broker : image.getBrokers()) {
             if (broker.live() || noneLive) {
@@ -148,10 +158,14 @@ public final class MetadataHandler {
                 .setErrorCode(error.code());
     }
 
-    /** Clients send admin requests to the broker that is named as controller. Every live broker forwards them. */
-    private int chooseAdminBroker(MetadataImage image) {
+    /**
+     * Clients send admin requests to the broker that is named as controller. Every live broker forwards them. All brokers name
+     * the same one to librdkafka, which keeps its requests on one connection: the controller refuses a change that conflicts
+     * with one from another connection, and librdkafka does not retry it.
+     */
+    private int chooseAdminBroker(MetadataImage image, Session session) {
         BrokerState self = image.findBroker(context.runtime().nodeId());
-        if (self != null && self.live()) {
+        if (self != null && self.live() && !session.isLibrdkafkaClient()) {
             return self.identity().brokerId();
         }
         return image.getBrokers().stream()
@@ -180,7 +194,6 @@ public final class MetadataHandler {
             Stream<Topic> topics = requestedTopics == null
                     ? image.getTopics().stream()
                     : requestedTopics.stream()
-                            .distinct()
                             .flatMap(topic ->
                                     Stream.ofNullable(KafkaIds.findTopic(image, topic.name(), topic.topicId())));
             return BYTES_PER_PARTITION
@@ -219,15 +232,14 @@ public final class MetadataHandler {
 
         private void sendTopics() {
             MetadataImage image = context.getImage();
-            MetadataResponseData response = describeBrokers(image);
+            MetadataResponseData response = describeBrokers(image, exchange.getSession());
             MetadataFormat format = MetadataFormat.selectFormat(exchange);
             if (requestedTopics == null) {
                 image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, format)));
             } else {
-                response.setTopics(
-                        new MetadataResponseTopicCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
+
                 Set<UUID> describedIds = new HashSet<>();
-                for (MetadataRequestTopic requested : new LinkedHashSet<>(requestedTopics)) {
+                for (MetadataRequestTopic requested : requestedTopics) {
                     Topic topic = KafkaIds.findTopic(image, requested.name(), requested.topicId());
                     if (topic == null) {
                         response.topics().add(describeMissingTopic(requested, exchange.getVersion(), imageCurrent));

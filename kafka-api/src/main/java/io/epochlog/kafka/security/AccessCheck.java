@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the type of the response
  */
 final class AccessCheck<R> {
+    /** Further denials of one request share a message, which would be many times larger than their entries. */
+    private static final int MAX_DESCRIBED_DENIALS = 16;
+
     private final MetadataImage image;
     private Permissions permissions;
     private final short version;
@@ -32,6 +35,7 @@ final class AccessCheck<R> {
     private @Nullable ApiError requestError;
     private @Nullable String firstDenial;
     private boolean requestChanged;
+    private int denialCount;
 
     /** Adds the error of a removed entry to the response. */
     interface ErrorReporter<R, E> {
@@ -158,6 +162,9 @@ final class AccessCheck<R> {
     private @Nullable ApiError findError(AclOperation operation, ResourceType type, String name, Errors error) {
         if (permissions.isAllowed(operation, type, name)) {
             return null;
+        }
+        if (++denialCount > MAX_DESCRIBED_DENIALS) {
+            return new ApiError(error, error.message());
         }
         String denial = describeDenial(operation, type + " " + name);
         if (firstDenial == null) {

@@ -24,6 +24,10 @@ public final class Authentication {
         return name == null ? null : Acl.USER_PREFIX + name;
     }
 
+    boolean hasPrincipal() {
+        return saslAccount != null || connection.getCertificateSubject() != null;
+    }
+
     public @Nullable String findSaslUserName() {
         UserAccounts.Account account = saslAccount;
         return account == null ? null : account.getUserName();

@@ -28,6 +28,9 @@ public interface ClientSession {
     /** Called on the state thread with the size of the responses that wait for the client to read, when that changes. */
     void handleUnsentBytes(long sizeBytes);
 
+    /** Counts and logs a failed TLS handshake. Called on the state thread. */
+    default void recordAuthenticationFailure(String reason) {}
+
     /** Called once on the state thread, after the last request task. */
     void handleClose();
 

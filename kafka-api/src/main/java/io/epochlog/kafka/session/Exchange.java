@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * at most once, also if the connection has closed meanwhile. Those of Produce and Fetch can then be reused.
  */
 public final class Exchange implements Runnable {
+    /** The heap that a request takes beyond its bytes and entries. */
+    public static final int HEAP_BYTES = 256;
+
     private Session session;
     private short apiKey;
     private short version;

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.codec.RequestHeaderReader;
+import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.runtime.MemoryAccount;
@@ -30,11 +31,15 @@ public final class Session implements ClientSession {
     /** A client that announces a large request and does not send it holds its reservation for this long. */
     private static final long ADMISSION_TIMEOUT_MS = 250;
 
+    /** Clients wait for each response until they have authenticated. */
+    private static final int MAX_UNAUTHENTICATED_REQUESTS = 2;
+
     private final BrokerContext context;
     private final SessionRegistry registry;
     private final FrameDecoder decoder;
     private final ClientConnection connection;
     private final Authentication authentication;
+    private final long initialImageIndex;
     private final ConsumerState consumerState = new ConsumerState();
 
     /** Requests that have started and are not answered. All of them precede {@code waitingExchanges}. */
@@ -58,6 +63,7 @@ public final class Session implements ClientSession {
     private boolean registered;
     private boolean producer;
     private boolean javaClient;
+    private boolean librdkafkaClient;
     private boolean readingPaused;
     private boolean queued;
     private boolean closed;
@@ -77,6 +83,7 @@ public final class Session implements ClientSession {
         this.decoder = decoder;
         this.connection = connection;
         authentication = new Authentication(connection);
+        initialImageIndex = context.controller().getImageIndexForNewConnection();
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueResponses);
     }
 
@@ -86,8 +93,13 @@ public final class Session implements ClientSession {
             return decoder.decodeFrame(this, frame);
         } catch (RuntimeException e) {
             // The protocol has no response for a request that cannot be parsed. Earlier requests are still answered.
+            String reason = ApiError.truncateMessage(e.toString());
             return new Exchange(
-                    this, new RequestHeaderData(), 0, StartMode.SERIAL, _ -> closeForBadRequest(e.toString()));
+                    this,
+                    new RequestHeaderData(),
+                    Exchange.HEAP_BYTES + reason.length(),
+                    StartMode.SERIAL,
+                    _ -> closeForBadRequest(reason));
         }
     }
 
@@ -102,7 +114,7 @@ public final class Session implements ClientSession {
 
     @Override
     public boolean isAuthenticated() {
-        return !context.settings().security().authenticationRequired() || authentication.findPrincipal() != null;
+        return !context.settings().security().authenticationRequired() || authentication.hasPrincipal();
     }
 
     @Override
@@ -128,12 +140,22 @@ public final class Session implements ClientSession {
     }
 
     @Override
+    public void recordAuthenticationFailure(String reason) {
+        recordRefusal(RefusalLog.Kind.AUTHENTICATION, reason);
+    }
+
+    @Override
     public void handleClose() {
         releaseState();
     }
 
     public InetAddress getClientAddress() {
         return connection.getClientAddress();
+    }
+
+    /** Returns an image index that was committed before the client sent any request on this connection. */
+    public long getInitialImageIndex() {
+        return initialImageIndex;
     }
 
     public Authentication getAuthentication() {
@@ -163,7 +185,13 @@ public final class Session implements ClientSession {
         return javaClient;
     }
 
+    /** Returns whether ApiVersions named librdkafka or one of its bindings. */
+    public boolean isLibrdkafkaClient() {
+        return librdkafkaClient;
+    }
+
     public void setClientSoftwareName(String name) {
+        librdkafkaClient = name.contains("rdkafka") || name.startsWith("confluent-kafka");
         javaClient = name.equals("apache-kafka-java");
     }
 
@@ -271,7 +299,9 @@ public final class Session implements ClientSession {
 
     void updateReadingPaused() {
         boolean paused = startedExchanges.size() + waitingExchanges.size()
-                        >= context.settings().maxConnectionRequests()
+                        >= (isAuthenticated()
+                                ? context.settings().maxConnectionRequests()
+                                : MAX_UNAUTHENTICATED_REQUESTS)
                 || unansweredBytes >= context.settings().maxConnectionBytes()
                 || (producer && registry.areProducersPaused());
         if (paused != readingPaused && !closed) {
@@ -281,12 +311,16 @@ public final class Session implements ClientSession {
     }
 
     void closeForBadRequest(String reason) {
+        recordRefusal(RefusalLog.Kind.BAD_REQUEST, reason);
+        closeConnection();
+    }
+
+    private void recordRefusal(RefusalLog.Kind kind, String reason) {
         context.refusals()
                 .recordRefusal(
-                        RefusalLog.Kind.BAD_REQUEST,
+                        kind,
                         () -> "closing the connection from "
                                 + getClientAddress().getHostAddress() + ": " + reason);
-        closeConnection();
     }
 
     public void closeConnection() {

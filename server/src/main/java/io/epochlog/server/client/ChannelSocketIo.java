@@ -3,6 +3,7 @@ package io.epochlog.server.client;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.security.TlsContext;
+import io.epochlog.server.security.TlsInputMeter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -66,9 +67,16 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        listener.setEncryptedBytes(TlsInputMeter.getAllocatedBytes(channel));
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         String tlsFailure = TlsContext.describeFailure(cause);
-        if (tlsFailure != null) {
+        if (tlsFailure != null && TlsContext.isHandshakeFailure(cause)) {
+            loop.runGuarded(() -> listener.handleHandshakeFailure(tlsFailure));
+        } else if (tlsFailure != null) {
             loop.runGuarded(() -> listener.handleTlsFailure(tlsFailure));
         } else if (cause instanceof IOException || cause instanceof NotYetConnectedException) {
             // Netty reports a socket that the watchdog has reset as not yet connected.

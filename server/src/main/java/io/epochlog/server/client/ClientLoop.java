@@ -168,12 +168,15 @@ final class ClientLoop {
     }
 
     void rejectSocket(ClientSocket socket, @Nullable String reason) {
-        if (socket.isClosed()) {
-            return;
+        if (!socket.isClosed()) {
+            recordRejection(socket, reason);
+            socket.closeNow();
         }
+    }
+
+    void recordRejection(ClientSocket socket, @Nullable String reason) {
         rejections.increment();
         log.logWarning("Closing the connection from " + socket.getRemoteAddress() + ": " + reason);
-        socket.closeNow();
     }
 
     private void closeExpiredSockets() {

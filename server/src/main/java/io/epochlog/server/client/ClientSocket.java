@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,8 @@ final class ClientSocket implements SocketIo.Listener {
     private static final int MAX_QUEUED_BYTES = 64 * 1024;
     private static final int MAX_REQUESTS_PER_TASK = 16;
     private static final int MAX_BYTES_PER_TASK = 64 * 1024;
+
+    private static final long MAX_NANOS_PER_TASK = 1_000_000;
 
     /** The heap that a queued request takes beyond its content. */
     private static final int REQUEST_OVERHEAD_BYTES = 96;
@@ -50,6 +53,7 @@ final class ClientSocket implements SocketIo.Listener {
     private Admission admission = Admission.GRANTED;
     private long queuedBytes;
     private long unsentBytes;
+    private int encryptedBytes;
     private long accountedBytes;
 
     /** When the client last completed a request, began one, or became able to send. */
@@ -64,6 +68,7 @@ final class ClientSocket implements SocketIo.Listener {
     private boolean reading = true;
     private boolean dispatchScheduled;
     private boolean paused;
+    private boolean prefixRejected;
     private boolean disconnected;
     private boolean closing;
     private boolean closed;
@@ -99,8 +104,8 @@ final class ClientSocket implements SocketIo.Listener {
         long nowNanos = loop.getMonotonicNanos();
         boolean progressed = !framer.hasIncompleteRequest();
         boolean announced = framer.getAnnouncedBytes() > 0;
-        int dispatchLimit = owner.canDispatchNow(nowNanos) ? MAX_REQUESTS_PER_TASK : 0;
-        for (int count = 0; !closing && readPrefix(input); count++) {
+
+        for (int count = 0; !closing && !prefixRejected && readPrefix(input); count++) {
             ByteBuffer request = framer.readRequest(input, owner.getRequestBuffer());
             if (request == null) {
                 if ((count > 0 || !announced)
@@ -110,7 +115,10 @@ final class ClientSocket implements SocketIo.Listener {
                 }
                 break;
             }
-            acceptRequest(request, count < dispatchLimit);
+            acceptRequest(
+                    request,
+                    count < MAX_REQUESTS_PER_TASK
+                            && owner.canDispatchNow(count == 0 ? nowNanos : loop.getMonotonicNanos()));
             progressed = true;
         }
         if (progressed) {
@@ -136,6 +144,23 @@ final class ClientSocket implements SocketIo.Listener {
         }
         updateFlowControl();
         owner.enforceBufferLimit();
+    }
+
+    @Override
+    public void setEncryptedBytes(int sizeBytes) {
+        if (sizeBytes != encryptedBytes) {
+            encryptedBytes = sizeBytes;
+            updateFlowControl();
+            owner.enforceBufferLimit();
+        }
+    }
+
+    @Override
+    public void handleHandshakeFailure(String description) {
+        if (!closed) {
+            owner.runOnStateLoop(() -> link.getSession().recordAuthenticationFailure(description));
+            closeNow();
+        }
     }
 
     @Override
@@ -231,9 +256,21 @@ final class ClientSocket implements SocketIo.Listener {
         try {
             return framer.readPrefix(input);
         } catch (MalformedDataException failure) {
-            owner.rejectSocket(this, failure.getMessage());
+            rejectPrefix(failure.getMessage());
             return false;
         }
+    }
+
+    /** A session closes the connection for an empty request, once it has answered the earlier ones. */
+    private void rejectPrefix(@Nullable String reason) {
+        if (awaitingFirstRequest) {
+            owner.rejectSocket(this, reason);
+            return;
+        }
+        owner.recordRejection(this, reason);
+        prefixRejected = true;
+        framer.discardIncompleteRequest();
+        acceptRequest(ByteBuffer.allocate(0), /* withinBudget= */ false);
     }
 
     private void acceptRequest(ByteBuffer request, boolean withinBudget) {
@@ -253,11 +290,15 @@ final class ClientSocket implements SocketIo.Listener {
         if (owner.deferIfStateLoopIsBehind(dispatchTask)) {
             return;
         }
+        long startNanos = loop.getMonotonicNanos();
         long endBytes = Math.max(0, queuedBytes - MAX_BYTES_PER_TASK);
         for (int count = 0; count < MAX_REQUESTS_PER_TASK && queuedBytes > endBytes && canDispatch(); count++) {
             ByteBuffer request = requests.remove();
             queuedBytes -= request.remaining() + REQUEST_OVERHEAD_BYTES;
             dispatchRequest(request);
+            if (loop.getMonotonicNanos() - startNanos > MAX_NANOS_PER_TASK) {
+                break;
+            }
         }
         dispatchScheduled = false;
         updateFlowControl();
@@ -300,7 +341,7 @@ final class ClientSocket implements SocketIo.Listener {
         if (closed) {
             return;
         }
-        long heldBytes = queuedBytes + unsentBytes + framer.getAllocatedBytes();
+        long heldBytes = queuedBytes + unsentBytes + encryptedBytes + framer.getAllocatedBytes();
         if (heldBytes != accountedBytes) {
             owner.addBufferedBytes(heldBytes - accountedBytes);
             accountedBytes = heldBytes;

@@ -26,10 +26,10 @@ final class ResponseBatch {
     private @Nullable ByteBuf pooledBuffer;
 
     /** If {@code response} throws, the batch is unchanged. Consecutive responses to one socket share a write. */
-    void addResponse(ClientSocket socket, ResponseFrame response) {
+    void addResponse(ClientSocket socket, ResponseFrame response, int maxSizeBytes) {
         int startPosition = endPositions.isEmpty() ? 0 : endPositions.topInt();
         buffer.position(startPosition);
-        int maxSizeBytes = response.getMaxSizeBytes();
+
         if (buffer.remaining() < maxSizeBytes) {
             growBuffer(Math.max(Math.addExact(startPosition, maxSizeBytes), 2 * startPosition));
         }

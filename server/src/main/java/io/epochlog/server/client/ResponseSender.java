@@ -24,11 +24,11 @@ final class ResponseSender {
         this.toNetworkLoop = toNetworkLoop;
     }
 
-    void addResponse(ClientSocket socket, ResponseFrame response) {
+    void addResponse(ClientSocket socket, ResponseFrame response, int maxSizeBytes) {
         if (openBatch == null) {
             openBatch = toNetworkLoop == null ? new ResponseBatch() : submitEmptyBatch(toNetworkLoop);
         }
-        openBatch.addResponse(socket, response);
+        openBatch.addResponse(socket, response, maxSizeBytes);
     }
 
     void flushResponses() {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionLink implements ClientConnection {
 
+    /** Holds the Metadata of the largest cluster, and leaves most of the direct memory to others. */
+    static final int MAX_RESPONSE_BYTES = 192 << 20;
+
     private final ClientLoop clientLoop;
     private final InetAddress clientAddress;
     private final Consumer<SessionLink> closeHandler;
@@ -54,8 +57,14 @@ final class SessionLink implements ClientConnection {
         if (closing) {
             return;
         }
+        int maxSizeBytes = response.getMaxSizeBytes();
+        if (maxSizeBytes > MAX_RESPONSE_BYTES) {
+            closing = true;
+            rejectClient("responseBytes=" + maxSizeBytes + " exceeds " + MAX_RESPONSE_BYTES);
+            return;
+        }
         try {
-            clientLoop.getResponseSender().addResponse(socket, response);
+            clientLoop.getResponseSender().addResponse(socket, response, maxSizeBytes);
         } catch (RuntimeException failure) {
             // Kafka's codec checks fields against the client's version only while it writes, not while it sizes.
             closing = true;

@@ -26,7 +26,12 @@ interface SocketIo {
         /** Reports bytes that had to be kept (positive), or that the socket has now taken (negative). */
         void addUnsentBytes(int deltaBytes);
 
+        /** Reports the memory that input holds before its decryption. */
+        void setEncryptedBytes(int sizeBytes);
+
         void handleTlsFailure(String description);
+
+        void handleHandshakeFailure(String description);
 
         /** The client has closed or reset the connection. Never called inside a method of the socket. */
         void handleDisconnect();

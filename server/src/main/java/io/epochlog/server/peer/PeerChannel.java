@@ -14,6 +14,7 @@ import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
 import io.epochlog.server.security.TlsContext;
+import io.epochlog.server.security.TlsInputMeter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -42,6 +43,9 @@ final class PeerChannel implements PeerConnection {
     private static final int MAX_UNSENT_BYTES = 2 * PeerNetwork.MAX_MESSAGE_BYTES;
 
     private static final long CLOSE_TIMEOUT_MS = 1000;
+
+    /** The memory that undecrypted input may hold until the other side has shown its certificate. */
+    private static final int MAX_HANDSHAKE_INPUT_BYTES = 64 * 1024;
 
     private final IoLoop loop;
     private final ThrottledLog log;
@@ -267,6 +271,14 @@ final class PeerChannel implements PeerConnection {
                 }
                 input.skipBytes(input.readableBytes() - frames.remaining());
                 listener.handleMessage(message);
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            super.channelReadComplete(context);
+            if (isConnecting() && TlsInputMeter.getAllocatedBytes(context.channel()) > MAX_HANDSHAKE_INPUT_BYTES) {
+                reject("its input before the handshake exceeds " + MAX_HANDSHAKE_INPUT_BYTES + " bytes");
             }
         }
 

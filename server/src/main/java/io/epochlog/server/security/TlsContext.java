@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ public final class TlsContext {
                 : null;
     }
 
+    /** Returns whether {@code cause} is a failed handshake, as after a missing or untrusted certificate. */
+    public static boolean isHandshakeFailure(Throwable cause) {
+        return cause instanceof SSLHandshakeException || cause.getCause() instanceof SSLHandshakeException;
+    }
+
     /**
      * Puts TLS at the front of the pipeline. The caller limits the handshake's duration. Handshakes continue in
      * low-priority tasks of {@code loop}, so that many at once do not lengthen its iterations.
@@ -64,7 +70,9 @@ public final class TlsContext {
         handler.setHandshakeTimeoutMillis(0);
         handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MS);
         channel.attr(AUTHORITIES).set(authorities);
-        channel.pipeline().addFirst(handler);
+        TlsInputMeter meter = new TlsInputMeter();
+        handler.setCumulator(meter);
+        channel.pipeline().addFirst(handler, meter);
     }
 
     static Optional<X509Certificate> findRemoteCertificate(Channel channel) {

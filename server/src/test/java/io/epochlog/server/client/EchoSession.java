@@ -13,6 +13,7 @@ final class EchoSession implements ClientSession {
     static final byte FAIL_DECODING = 3;
     static final byte RECORD = 4;
     static final byte FAIL_ENCODING = 5;
+    static final byte SEND_OVERSIZED = 6;
     private static final int MAX_UNSENT_BYTES = 512 * 1024;
 
     private final ClientConnection connection;
@@ -29,6 +30,9 @@ final class EchoSession implements ClientSession {
         if (frame.remaining() == Integer.BYTES) {
             return () -> sendResponse(new Frame(ByteBuffer.allocate(frame.getInt(0))));
         }
+        if (!frame.hasRemaining()) {
+            return connection::close;
+        }
         if (frame.remaining() > 1) {
             return () -> sendResponse(new Frame(frame));
         }
@@ -41,6 +45,7 @@ final class EchoSession implements ClientSession {
                 };
             case RECORD -> () -> eventHandler.accept("request");
             case FAIL_ENCODING -> () -> sendResponse(new UnencodableFrame());
+            case SEND_OVERSIZED -> () -> sendResponse(new OversizedFrame());
             default -> throw new IllegalArgumentException("expected");
         };
     }
@@ -83,6 +88,18 @@ final class EchoSession implements ClientSession {
         @Override
         public void writeTo(ByteBuffer target) {
             throw new UnsupportedOperationException("expected");
+        }
+    }
+
+    private record OversizedFrame() implements ResponseFrame {
+        @Override
+        public int getMaxSizeBytes() {
+            return SessionLink.MAX_RESPONSE_BYTES + 1;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer target) {
+            target.putInt(0);
         }
     }
 

@@ -155,6 +155,32 @@ class KafkaListenerTest {
     }
 
     @Test
+    void closesOnlyTheConnectionWhoseResponseIsTooLarge() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        sendRequest(socket, EchoSession.SEND_OVERSIZED);
+        assertClosed(socket);
+        assertAnswers(connect());
+    }
+
+    @Test
+    void answersEarlierRequestsBeforeClosingForAnInvalidLength() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        for (int requestSize : new int[] {0, -1, Integer.MAX_VALUE}) {
+            Socket socket = connect();
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(16)
+                            .putInt(4)
+                            .putInt(16 * MIB)
+                            .putInt(requestSize)
+                            .putInt(-1)
+                            .array());
+            assertThat(readResponse(socket).length).isEqualTo(16 * MIB);
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
     void sendsQueuedResponsesBeforeClosing() throws Exception {
         startListener(ClientLimits.DEFAULTS);
         Socket socket = connect();
