@@ -81,7 +81,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
                     + (absentBrokers.isEmpty()
                             ? ""
                             : " Brokers " + absentBrokers
-                                    + " took no part; a partition needs all its replicas but one.");
+                                    + " took no part; their partitions wait until they start or are declared lost.");
         }
     }
 

@@ -88,6 +88,7 @@ class TopFrameTest {
                         List.of(),
                         Set.of()),
                 List.of(),
+                List.of(),
                 new ControllerHealth(1000, List.of(1000), List.of(), List.of(), null));
         return new TopSample(TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, endOffsets);
     }

@@ -9,6 +9,7 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.raft.MetadataLog;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that exists only during one activation, and the dispatch of requests. Confined to the state thread. The
@@ -111,6 +113,8 @@ final class ActiveController {
                 batch.changeImage(new MetadataRecord.SetClusterId(
                         new UUID(runtime.random().nextLong(), runtime.random().nextLong())));
                 FeatureUpgrade.raiseVersion(batch, settings.initialFeatureVersion());
+            } else if (batch.getImage().getFeatureVersion() < FeatureVersion.V3) {
+                ChangeOrder.recordUnreplicatedChanges(batch);
             }
             recordActivation(batch);
             batch.addRecord(
@@ -195,9 +199,16 @@ final class ActiveController {
     }
 
     /** Adds the request's records to {@code batch}, and calls {@code replySender} once they have taken effect. */
-    void executeRequest(WriteBatch batch, ControllerRequest request, Consumer<ControllerReply> replySender) {
-        ControllerReply reply = batch.runAtomically(
-                () -> barriers.executeRequest(batch, request, () -> dispatchRequest(batch, request)));
+    void executeRequest(
+            WriteBatch batch,
+            ControllerRequest request,
+            @Nullable RequestOrigin origin,
+            Consumer<ControllerReply> replySender) {
+        ControllerReply reply = batch.runAtomically(() -> ChangeOrder.executeRequest(
+                batch,
+                request,
+                origin,
+                () -> barriers.executeRequest(batch, request, () -> dispatchRequest(batch, request))));
         barriers.scheduleReply(batch, request, reply, () -> replySender.accept(reply));
     }
 
@@ -251,16 +262,22 @@ final class ActiveController {
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
-            case ControllerRequest.FinalizeUpgrade _ -> {
-                upgrade.finalizeUpgrade(batch);
-                recordActivation(batch);
-                batch.addBarrier();
-            }
+            case ControllerRequest.FinalizeUpgrade _ -> finalizeUpgrade(batch);
             case ControllerRequest.AddControllers add ->
                 ControllerAddition.addControllers(log, committedState.get().getImage(), add.endpoints());
             case ControllerRequest.RestoreLineages restore -> restoreLineages(batch, restore);
         }
         return reply;
+    }
+
+    private void finalizeUpgrade(WriteBatch batch) {
+        int previousVersion = batch.getImage().getFeatureVersion();
+        upgrade.finalizeUpgrade(batch);
+        recordActivation(batch);
+        batch.addBarrier();
+        if (previousVersion < FeatureVersion.V3) {
+            ChangeOrder.recordUnreplicatedChanges(batch);
+        }
     }
 
     private static ControllerReply allocateProducerIds(WriteBatch batch) {

@@ -196,7 +196,7 @@ final class BrokerSession {
         }
         controller.getQueue().addOperation(batch -> {
             batch.countInputs(1);
-            controller.executeRequest(batch, message.request(), reply -> {
+            controller.executeRequest(batch, message.request(), message.origin(), reply -> {
                 pushDeltas();
                 sendMessage(new ControllerMessage.Reply(
                         message.requestId(),

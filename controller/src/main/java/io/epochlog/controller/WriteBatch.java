@@ -25,11 +25,13 @@ final class WriteBatch {
     private final List<ControllerRecord> records = new ArrayList<>();
     private final List<Runnable> commitCallbacks = new ArrayList<>();
     private final Map<Integer, Integer> electionCounts = new HashMap<>();
+    private final ControllerState committedState;
     private final long committedBarrier;
     private ControllerState state;
     private int inputCount;
 
     WriteBatch(ControllerState committedState) {
+        this.committedState = committedState;
         state = committedState.createCopy();
         committedBarrier = getImage().getHistory().lastBarrier();
     }
@@ -67,6 +69,28 @@ final class WriteBatch {
     void addRecords(List<ControllerRecord> newRecords) {
         state.replayRecords(getImage().getIndex(), newRecords);
         records.addAll(newRecords);
+    }
+
+    /**
+     * Adds a record of feature version 3. Below that version the log cannot hold it, so only this controller applies it, when
+     * the entry commits. Call it only after adding another record, and once the operation can no longer fail.
+     */
+    void addVersion3Record(ControllerRecord record) {
+        if (getImage().getFeatureVersion() >= FeatureVersion.V3) {
+            addRecord(record);
+        } else {
+            state.replayRecords(getImage().getIndex(), List.of(record));
+            commitCallbacks.add(
+                    () -> committedState.replayRecords(committedState.getImage().getIndex(), List.of(record)));
+        }
+    }
+
+    /** Makes the image's index increase with this entry, even if nothing in the image changes. */
+    void advanceImageIndex() {
+        if (records.stream().noneMatch(ControllerRecord.ChangeImage.class::isInstance)) {
+            changeImage(new MetadataRecord.SetClusterId(
+                    Objects.requireNonNull(getImage().getClusterId())));
+        }
     }
 
     void changeImage(MetadataRecord record) {

@@ -18,6 +18,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
@@ -87,7 +88,8 @@ class MessageFuzzTest {
             PeerConnection connection =
                     network.connect(activeId, cluster.voters.get(activeId), PeerService.CONTROL, listener);
             connection.send(heartbeat.duplicate());
-            connection.send(mutateBytes(BrokerMessage.CODEC.encode(messages.get(random.nextInt(messages.size())))));
+            connection.send(mutateBytes(
+                    BrokerMessage.CODEC.encode(messages.get(random.nextInt(messages.size())), FeatureVersion.LATEST)));
             cluster.runForMs(5);
             connection.close();
         }
@@ -114,7 +116,8 @@ class MessageFuzzTest {
                         new ControllerRequest.Reassign(partitionId, List.of(1, 2, 4)),
                         new ControllerRequest.CancelReassignment(partitionId),
                         new ControllerRequest.DeclareLost(new BrokerIncarnation(2, 1)))
-                .forEach(request -> messages.add(new BrokerMessage.Request(1, request)));
+                .forEach(request ->
+                        messages.add(new BrokerMessage.Request(1, request, new RequestOrigin(1, 1_000, false))));
         messages.add(new BrokerMessage.Propose(
                 1,
                 List.of(

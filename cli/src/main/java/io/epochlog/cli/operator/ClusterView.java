@@ -1,5 +1,6 @@
 package io.epochlog.cli.operator;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -85,11 +86,11 @@ final class ClusterView {
     List<Integer> fetchSlowBrokerIds() {
         try {
             return castResponse(
-                            transport.sendRequest(bootstrapBroker, new OperatorRequest.ListSlowBrokers()),
-                            OperatorResponse.SlowBrokers.class)
+                            sendToAnyBroker(new OperatorRequest.ListSlowBrokers()), OperatorResponse.SlowBrokers.class)
                     .brokerIds();
         } catch (CommandException _) {
-            // A broker of 0.1.0 closes the connection, and its cluster has no marks.
+            // A broker of 0.1.0 closes the connection, and its cluster has no marks. It does answer this request.
+            sendToAnyBroker(new OperatorRequest.DescribeCluster());
             return List.of();
         }
     }
@@ -111,9 +112,13 @@ final class ClusterView {
                 .topic();
     }
 
-    /** Any broker can answer, so the failure of one does not end a long command. */
     private OperatorResponse describeTopic(String name) {
-        OperatorRequest request = new OperatorRequest.DescribeTopic(name);
+        return sendToAnyBroker(new OperatorRequest.DescribeTopic(name));
+    }
+
+    /** Any broker can answer, so the failure of one does not end a long command. */
+    @CanIgnoreReturnValue
+    private OperatorResponse sendToAnyBroker(OperatorRequest request) {
         try {
             return transport.sendRequest(bootstrapBroker, request);
         } catch (CommandException e) {

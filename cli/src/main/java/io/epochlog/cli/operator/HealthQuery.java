@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -28,6 +29,7 @@ final class HealthQuery {
     private final Set<BrokerIncarnation> liveBrokers = new HashSet<>();
     private final Set<PartitionId> writablePartitions = new HashSet<>();
     private final Set<TopicPartition> refusingPartitions = new HashSet<>();
+    private final Set<Integer> awaitedBrokerIds = new TreeSet<>();
 
     HealthQuery(ClusterView view) {
         this.view = view;
@@ -47,12 +49,16 @@ final class HealthQuery {
                 view.fetchAllTopics().stream()
                         .map(topic -> describeTopic(topic, controllers))
                         .toList());
+        liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
         ClusterHealth cluster =
                 ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
         List<Integer> slowBrokerIds =
                 cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
         return new HealthReport(
-                controllers.hasFailure() ? cluster.markDegraded() : cluster, slowBrokerIds, controllers);
+                controllers.hasFailure() ? cluster.markDegraded() : cluster,
+                slowBrokerIds,
+                List.copyOf(awaitedBrokerIds),
+                controllers);
     }
 
     /** Returns whether the broker answered. */
@@ -79,6 +85,9 @@ final class HealthQuery {
                 refusingPartitions.add(new TopicPartition(topic.name(), index));
             }
             BrokerIncarnation leader = state.leader();
+            if (leader == null) {
+                awaitedBrokerIds.addAll(state.replicas());
+            }
             partitions.add(new TopicPartitionInfo(
                     index,
                     leader != null && liveBrokers.contains(leader) ? createNode(leader.brokerId()) : null,

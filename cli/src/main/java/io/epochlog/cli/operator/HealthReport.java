@@ -9,9 +9,16 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.errors.AuthorizationException;
 
-/** The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded. */
+/**
+ * The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded.
+ *
+ * @param awaitedBrokers the brokers that are down and hold a replica of a partition without a leader
+ */
 public record HealthReport(
-        @JsonUnwrapped ClusterHealth cluster, List<Integer> slowBrokers, ControllerHealth controllers) {
+        @JsonUnwrapped ClusterHealth cluster,
+        List<Integer> slowBrokers,
+        List<Integer> awaitedBrokers,
+        ControllerHealth controllers) {
     public static HealthReport fetchReport(ConnectionOptions connection) {
         try {
             return ClusterView.queryCluster(
@@ -26,13 +33,15 @@ public record HealthReport(
                 failure instanceof ExecutionException
                         ? Objects.requireNonNullElse(failure.getCause(), failure)
                         : failure);
-        return new HealthReport(cluster, List.of(), ControllerHealth.createUnknown(cluster.error()));
+        return new HealthReport(cluster, List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
     }
 
     public String formatSummary() {
         return cluster.hasResult()
-                ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers) + "\n"
-                        + controllers.formatSummary()
+                ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers)
+                        + ClusterHealth.formatProblem(
+                                "brokers that elections wait for, unless declared lost", awaitedBrokers)
+                        + "\n" + controllers.formatSummary()
                 : cluster.formatSummary();
     }
 }

@@ -17,6 +17,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +59,7 @@ public final class ControllerClient implements ControllerChannel {
     private final MetadataReplica replica;
     private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
     private final PendingRequests requests;
+    private final NewConnectionIndex newConnectionIndex = new NewConnectionIndex();
     private final ElectionWaiters electionWaiters;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
@@ -179,10 +182,27 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
-        BrokerMessage.Request message = requests.addRequest(request, timeoutMs, callback);
-        if (registration != null) {
+        transmitRequest(requests.addRequest(request, null, () -> false, timeoutMs, callback));
+    }
+
+    @Override
+    public void sendClientChange(
+            ControllerRequest request,
+            RequestOrigin origin,
+            BooleanSupplier isAbandoned,
+            long timeoutMs,
+            Consumer<ControllerReply> callback) {
+        RequestOrigin uniqueOrigin = new RequestOrigin(
+                processId.getLeastSignificantBits() + origin.connectionId(), origin.imageIndex(), origin.checkOnly());
+        BrokerMessage.Request message = requests.addRequest(request, uniqueOrigin, isAbandoned, timeoutMs, callback);
+        if (!isAbandoned.getAsBoolean()) {
             transmitRequest(message);
         }
+    }
+
+    @Override
+    public long getImageIndexForNewConnection() {
+        return newConnectionIndex.getIndex();
     }
 
     @Override
@@ -197,6 +217,9 @@ public final class ControllerClient implements ControllerChannel {
 
     /** During an upgrade, the active controller may run a release that lacks the request. */
     private void transmitRequest(BrokerMessage.Request message) {
+        if (registration == null) {
+            return;
+        }
         Class<?> requestType = message.request().getClass();
         Since since = requestType.getAnnotation(Since.class);
         if (since != null && links.isActiveBelowVersion(since.value())) {
@@ -204,6 +227,12 @@ public final class ControllerClient implements ControllerChannel {
                     ControllerError.INVALID_REQUEST,
                     "the active controller runs an earlier release, which lacks " + requestType.getSimpleName());
             runtime.loop().execute(() -> requests.completeRequest(message.requestId(), failure));
+        } else if (message.origin() != null
+                && message.origin().checkOnly()
+                && links.isActiveBelowVersion(FeatureVersion.V3)) {
+            // That controller would not receive the origin, and would execute the request.
+            links.sendToActive(
+                    new BrokerMessage.Request(message.requestId(), new ControllerRequest.RefreshMetadata(), null));
         } else {
             links.sendToActive(message);
         }
@@ -231,6 +260,7 @@ public final class ControllerClient implements ControllerChannel {
             fetcher.runTick(links.getActiveId());
         }
         long nowMs = runtime.loop().getMonotonicMs();
+        newConnectionIndex.updateIndex(getImage().getIndex(), nowMs);
         if (nowMs - Math.max(lastConfirmationMs, lastWarningMs) >= WARNING_INTERVAL_MS) {
             lastWarningMs = nowMs;
             LOG.warn(
@@ -346,6 +376,7 @@ public final class ControllerClient implements ControllerChannel {
         checkRegistrationInImage();
         confirmImage();
         long startMs = runtime.loop().getMonotonicMs();
+        newConnectionIndex.updateIndex(update.image().getIndex(), startMs);
         List.copyOf(metadataListeners).forEach(listener -> listener.accept(update));
         LOG.debug(
                 "Applied recordCount={} up to metadataIndex={} in {} ms",

@@ -5,11 +5,13 @@ import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,12 @@ final class PendingRequests {
         this.loop = loop;
     }
 
-    BrokerMessage.Request addRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
+    BrokerMessage.Request addRequest(
+            ControllerRequest request,
+            @Nullable RequestOrigin origin,
+            BooleanSupplier isAbandoned,
+            long timeoutMs,
+            Consumer<ControllerReply> callback) {
         long requestId = nextRequestId++;
         Timer timer = loop.scheduleMs(
                 timeoutMs,
@@ -36,14 +43,15 @@ final class PendingRequests {
                         new ControllerReply.Failure(
                                 ControllerError.TIMED_OUT,
                                 "no active controller answered within timeoutMs=" + timeoutMs + timeoutCause.get())));
-        Entry entry = new Entry(new BrokerMessage.Request(requestId, request), timer, callback);
+        Entry entry = new Entry(new BrokerMessage.Request(requestId, request, origin), isAbandoned, timer, callback);
         entries.put(requestId, entry);
         return entry.message;
     }
 
+    /** Omits abandoned requests, which then time out. */
     List<BrokerMessage.Request> listUnanswered() {
         return entries.values().stream()
-                .filter(entry -> entry.reply == null)
+                .filter(entry -> entry.reply == null && !entry.isAbandoned.getAsBoolean())
                 .map(entry -> entry.message)
                 .toList();
     }
@@ -76,12 +84,18 @@ final class PendingRequests {
 
     private static final class Entry {
         private final BrokerMessage.Request message;
+        private final BooleanSupplier isAbandoned;
         private final Timer timer;
         private final Consumer<ControllerReply> callback;
         private ControllerMessage.@Nullable Reply reply;
 
-        Entry(BrokerMessage.Request message, Timer timer, Consumer<ControllerReply> callback) {
+        Entry(
+                BrokerMessage.Request message,
+                BooleanSupplier isAbandoned,
+                Timer timer,
+                Consumer<ControllerReply> callback) {
             this.message = message;
+            this.isAbandoned = isAbandoned;
             this.timer = timer;
             this.callback = callback;
         }

@@ -6,6 +6,7 @@ import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireReader;
@@ -64,7 +65,10 @@ public sealed interface BrokerMessage {
 
     /** Answered with {@code Reply}. */
     @WireTag(5)
-    record Request(long requestId, ControllerRequest request) implements BrokerMessage {}
+    record Request(
+            long requestId,
+            ControllerRequest request,
+            @Since(3) @Nullable RequestOrigin origin) implements BrokerMessage {}
 
     /**
      * A long poll on the METADATA service, answered with {@code Deltas} or the next {@code SnapshotChunk} once the

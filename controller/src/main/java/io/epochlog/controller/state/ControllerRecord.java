@@ -7,6 +7,7 @@ import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 
 /** A change to the {@link ControllerState}. Brokers receive only the content of {@link ChangeImage}. */
 public sealed interface ControllerRecord {
@@ -44,4 +45,18 @@ public sealed interface ControllerRecord {
     @WireTag(210)
     @Since(2)
     record PruneLineage(PartitionId partitionId, int keptCount) implements ControllerRecord {}
+
+    /**
+     * Adds to the {@link RecentChanges}: the client connection set a resource to a value, in the first entry after the image at
+     * {@code previousIndex}.
+     */
+    @WireTag(300)
+    @Since(3)
+    record AddChange(UUID resourceHash, UUID valueHash, long connectionId, long previousIndex)
+            implements ControllerRecord {}
+
+    /** Like {@link AddChange}, for changes whose resources are unknown. */
+    @WireTag(301)
+    @Since(3)
+    record AddUnknownChanges(long connectionId, long previousIndex) implements ControllerRecord {}
 }

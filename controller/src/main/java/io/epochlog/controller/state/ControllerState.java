@@ -8,6 +8,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.PersistentByteArrays;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class ControllerState {
     /** The barrier that each partition's creation, forced election or reassignment target waits for (R16). */
     private PSortedMap<PartitionId, Long> awaitedBarriers = TreePMap.empty();
 
+    private RecentChanges recentChanges = RecentChanges.EMPTY;
     private @Nullable String haltReason;
     private long lineageBytes;
     private int partitionCount;
@@ -70,6 +72,7 @@ public final class ControllerState {
         copy.firstEpoch = firstEpoch;
         copy.awaitedBarriers = awaitedBarriers;
         copy.haltReason = haltReason;
+        copy.recentChanges = recentChanges;
         return copy;
     }
 
@@ -94,6 +97,9 @@ public final class ControllerState {
         records.add(new ControllerRecord.SetFirstEpoch(firstEpoch));
         if (haltReason != null) {
             records.add(new ControllerRecord.Halt(haltReason));
+        }
+        if (image.getFeatureVersion() >= FeatureVersion.V3) {
+            recentChanges.addRecords(records);
         }
         return new LogEntry(image.getIndex(), records).encodeEntry(image.getFeatureVersion());
     }
@@ -157,6 +163,10 @@ public final class ControllerState {
         return firstEpoch;
     }
 
+    public RecentChanges getRecentChanges() {
+        return recentChanges;
+    }
+
     public @Nullable String getHaltReason() {
         return haltReason;
     }
@@ -188,6 +198,8 @@ public final class ControllerState {
             case ControllerRecord.SetNextProducerId(long producerId) -> nextProducerId = producerId;
             case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch;
             case ControllerRecord.Halt(String reason) -> haltReason = reason;
+            case ControllerRecord.AddChange change -> recentChanges = recentChanges.addChange(change);
+            case ControllerRecord.AddUnknownChanges changes -> recentChanges = recentChanges.addUnknownChanges(changes);
             case ControllerRecord.PutOriginalReplicas(PartitionId partitionId, List<Integer> replicas) ->
                 originalReplicas = replicas.isEmpty()
                         ? originalReplicas.minus(partitionId)

@@ -3,6 +3,7 @@ package io.epochlog.kafka.admin;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
@@ -57,6 +58,7 @@ public final class AlterConfigsHandler {
         context.refreshImageIfAwaited(exchange, imageCurrent -> {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, 0);
             var entries = new DuplicateEntries<>(
                     request.resources(), resource -> List.of(resource.resourceType(), resource.resourceName()));
             for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : entries.getDistinctEntries()) {
@@ -67,6 +69,7 @@ public final class AlterConfigsHandler {
                 response.responses().add(result);
                 Change change = new Change(
                         request.validateOnly(),
+                        forwarder,
                         barrier,
                         error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message()));
                 if (entries.isDuplicate(resource)) {
@@ -87,12 +90,14 @@ public final class AlterConfigsHandler {
         private final Map<String, String> settings = new TreeMap<>();
         private final List<String> resetKeys = new ArrayList<>();
         private final boolean validateOnly;
+        private final ChangeForwarder forwarder;
         private final CompletionBarrier barrier;
         private final Consumer<ApiError> onError;
         private @Nullable String problem;
 
-        Change(boolean validateOnly, CompletionBarrier barrier, Consumer<ApiError> onError) {
+        Change(boolean validateOnly, ChangeForwarder forwarder, CompletionBarrier barrier, Consumer<ApiError> onError) {
             this.validateOnly = validateOnly;
+            this.forwarder = forwarder;
             this.barrier = barrier;
             this.onError = onError;
         }
@@ -131,9 +136,8 @@ public final class AlterConfigsHandler {
             }
             settings.keySet().removeAll(IGNORED_TOPIC_KEYS);
             resetKeys.removeAll(IGNORED_TOPIC_KEYS);
-            context.forwardToController(
+            forwarder.forwardChange(
                     new ControllerRequest.AlterTopicSettings(topic.id(), settings, resetKeys, validateOnly),
-                    0,
                     barrier,
                     onError);
         }
@@ -158,8 +162,8 @@ public final class AlterConfigsHandler {
                 }
             }
             if (!validateOnly && (!settings.isEmpty() || resetKeys.stream().anyMatch(THROTTLE_KEYS::contains))) {
-                context.forwardToController(
-                        new ControllerRequest.SetReassignmentThrottle(bytesPerSecond), 0, barrier, onError);
+                forwarder.forwardChange(
+                        new ControllerRequest.SetReassignmentThrottle(bytesPerSecond), barrier, onError);
             }
         }
 

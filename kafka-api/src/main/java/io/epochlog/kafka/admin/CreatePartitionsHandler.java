@@ -3,6 +3,7 @@ package io.epochlog.kafka.admin;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -25,6 +26,7 @@ public final class CreatePartitionsHandler {
     public void handleRequest(Exchange exchange, CreatePartitionsRequestData request) {
         context.refresher().refreshImage(imageCurrent -> {
             CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<CreatePartitionsTopic> entries =
                     new DuplicateEntries<>(request.topics(), CreatePartitionsTopic::name);
@@ -47,14 +49,13 @@ public final class CreatePartitionsHandler {
                         : requested.assignments().stream()
                                 .map(CreatePartitionsAssignment::brokerIds)
                                 .toList();
-                context.forwardToController(
+                forwarder.forwardChange(
                         new ControllerRequest.AddPartitions(
                                 topic.id(),
                                 topic.partitions().size(),
                                 requested.count(),
                                 assignments,
                                 request.validateOnly()),
-                        request.timeoutMs(),
                         barrier,
                         onError);
             }

@@ -5,6 +5,7 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.EpochCommitWaiter;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
@@ -36,6 +37,7 @@ public final class DeleteRecordsHandler {
     public void handleRequest(Exchange exchange, DeleteRecordsRequestData request) {
         context.refreshImageIfAwaited(exchange, _ -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
                     request.topics().stream()
@@ -57,7 +59,7 @@ public final class DeleteRecordsHandler {
                         continue;
                     }
                     barrier.addPart();
-                    startDeletion(topic, partition, request.timeoutMs(), result, error -> {
+                    startDeletion(topic, partition, forwarder, result, error -> {
                         result.setErrorCode(error.code());
                         barrier.completePart();
                     });
@@ -70,7 +72,7 @@ public final class DeleteRecordsHandler {
     private void startDeletion(
             @Nullable Topic topic,
             DeleteRecordsPartition partition,
-            int timeoutMs,
+            ChangeForwarder forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
         PartitionLeader leader =
@@ -81,12 +83,12 @@ public final class DeleteRecordsHandler {
             callback.accept(
                     context.leaders().explainRefusal(topic, partition.partitionIndex(), LeaderResolver.NO_EPOCH));
         } else if (isKnownCommitted(leader, partition.offset())) {
-            commitDeletion(leader, partition.offset(), timeoutMs, result, callback);
+            commitDeletion(leader, partition.offset(), forwarder, result, callback);
         } else {
             EpochCommitWaiter.awaitEpochCommit(
                     context.getLoop(),
                     leader,
-                    () -> commitDeletion(leader, partition.offset(), timeoutMs, result, callback));
+                    () -> commitDeletion(leader, partition.offset(), forwarder, result, callback));
         }
     }
 
@@ -103,7 +105,7 @@ public final class DeleteRecordsHandler {
     private void commitDeletion(
             PartitionLeader leader,
             long requestedOffset,
-            int timeoutMs,
+            ChangeForwarder forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
         if (!leader.isServing() || !(leader.isEpochCommitted() || isKnownCommitted(leader, requestedOffset))) {
@@ -116,10 +118,8 @@ public final class DeleteRecordsHandler {
             callback.accept(Errors.OFFSET_OUT_OF_RANGE);
             return;
         }
-        context.sendToController(
-                new ControllerRequest.DeleteRecords(leader.getPartitionId(), leader.getEpoch(), offset),
-                timeoutMs,
-                reply -> {
+        forwarder.sendChange(
+                new ControllerRequest.DeleteRecords(leader.getPartitionId(), leader.getEpoch(), offset), reply -> {
                     if (reply instanceof ControllerReply.Failure failure) {
                         callback.accept(ApiError.convertFailure(failure).error());
                     } else {

@@ -3,6 +3,7 @@ package io.epochlog.kafka.admin;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData.TopicPartitions;
 import org.apache.kafka.common.message.ElectLeadersResponseData;
@@ -38,9 +40,16 @@ public final class ElectLeadersHandler {
         }
         context.refresher().refreshImage(imageCurrent -> {
             ElectLeadersResponseData response = new ElectLeadersResponseData();
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             Collection<TopicPartitions> requestedTopics =
                     request.topicPartitions() == null ? findElectablePartitions(forced) : request.topicPartitions();
+            DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
+                    requestedTopics.stream()
+                            .flatMap(topic ->
+                                    topic.partitions().stream().map(index -> new TopicPartition(topic.topic(), index)))
+                            .toList(),
+                    partition -> partition);
             for (TopicPartitions requested : requestedTopics) {
                 ReplicaElectionResult topicResult = new ReplicaElectionResult().setTopic(requested.topic());
                 response.replicaElectionResults().add(topicResult);
@@ -49,7 +58,9 @@ public final class ElectLeadersHandler {
                     PartitionResult result =
                             new PartitionResult().setPartitionId(index).setErrorMessage(null);
                     topicResult.partitionResult().add(result);
-                    if (topic == null) {
+                    if (entries.isDuplicate(new TopicPartition(requested.topic(), index))) {
+                        setError(result, DuplicateEntries.ERROR);
+                    } else if (topic == null) {
                         setError(result, ApiError.reportUnknownTopic(requested.topic(), imageCurrent));
                     } else if (index < 0 || index >= topic.partitions().size()) {
                         setError(
@@ -58,7 +69,7 @@ public final class ElectLeadersHandler {
                                         Errors.UNKNOWN_TOPIC_OR_PARTITION,
                                         "topic=" + topic.name() + " has no partition=" + index));
                     } else {
-                        electLeader(new PartitionId(topic.id(), index), forced, request.timeoutMs(), result, barrier);
+                        electLeader(new PartitionId(topic.id(), index), forced, forwarder, result, barrier);
                     }
                 }
             }
@@ -67,12 +78,16 @@ public final class ElectLeadersHandler {
     }
 
     private void electLeader(
-            PartitionId partitionId, boolean forced, int timeoutMs, PartitionResult result, CompletionBarrier barrier) {
+            PartitionId partitionId,
+            boolean forced,
+            ChangeForwarder forwarder,
+            PartitionResult result,
+            CompletionBarrier barrier) {
         barrier.addPart();
         ControllerRequest election = forced
                 ? new ControllerRequest.ForceElection(partitionId, -1)
                 : new ControllerRequest.ElectPreferredLeader(partitionId);
-        context.sendToController(election, timeoutMs, reply -> {
+        forwarder.sendChange(election, reply -> {
             if (reply instanceof ControllerReply.Failure failure) {
                 ApiError error = ApiError.convertFailure(failure);
                 boolean preferredUnavailable = !forced && failure.error() == ControllerError.NO_ELIGIBLE_LEADER;

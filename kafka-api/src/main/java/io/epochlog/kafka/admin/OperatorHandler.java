@@ -6,6 +6,7 @@ import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -19,7 +20,6 @@ import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.PartitionLog;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -49,12 +49,10 @@ public final class OperatorHandler implements RequestDecoder {
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
         OperatorRequest request = OperatorProtocol.REQUEST_CODEC.decode(body);
         return exchange -> handleRequest(
-                request,
-                exchange.getSession().getClientAddress(),
-                response -> exchange.sendBytes(OperatorProtocol.RESPONSE_CODEC.encode(response)));
+                request, exchange, response -> exchange.sendBytes(OperatorProtocol.RESPONSE_CODEC.encode(response)));
     }
 
-    private void handleRequest(OperatorRequest request, InetAddress sender, Consumer<OperatorResponse> callback) {
+    private void handleRequest(OperatorRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {
         switch (request) {
             case OperatorRequest.DescribeCluster _ ->
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeCluster(imageCurrent)));
@@ -89,23 +87,23 @@ public final class OperatorHandler implements RequestDecoder {
             case OperatorRequest.ChecksumRange range ->
                 new RangeChecksummer(context, range, callback).readNextBatches();
             case OperatorRequest.DeclareLost(BrokerIncarnation broker) ->
-                forwardRequest(new ControllerRequest.DeclareLost(broker), sender, callback);
+                forwardRequest(new ControllerRequest.DeclareLost(broker), exchange, callback);
             case OperatorRequest.ForceElection(PartitionId partitionId, int brokerId) ->
-                forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId), sender, callback);
+                forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId), exchange, callback);
             case OperatorRequest.SetDraining(int brokerId, boolean draining) ->
-                forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), sender, callback);
+                forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), exchange, callback);
             case OperatorRequest.Decommission(int brokerId) ->
-                forwardRequest(new ControllerRequest.Decommission(brokerId), sender, callback);
+                forwardRequest(new ControllerRequest.Decommission(brokerId), exchange, callback);
             case OperatorRequest.CancelDecommission(int brokerId) ->
-                forwardRequest(new ControllerRequest.CancelDecommission(brokerId), sender, callback);
+                forwardRequest(new ControllerRequest.CancelDecommission(brokerId), exchange, callback);
             case OperatorRequest.ListWritablePartitions _ ->
                 callback.accept(new OperatorResponse.WritablePartitions(context.store().listPartitions().stream()
                         .filter(this::isWritable)
                         .toList()));
             case OperatorRequest.AddControllers add ->
-                forwardRequest(new ControllerRequest.AddControllers(add.endpoints()), sender, callback);
+                forwardRequest(new ControllerRequest.AddControllers(add.endpoints()), exchange, callback);
             case OperatorRequest.FinalizeUpgrade _ ->
-                forwardRequest(new ControllerRequest.FinalizeUpgrade(), sender, callback);
+                forwardRequest(new ControllerRequest.FinalizeUpgrade(), exchange, callback);
         }
     }
 
@@ -180,14 +178,17 @@ public final class OperatorHandler implements RequestDecoder {
     }
 
     /** These requests can give up or move data, so each is logged. */
-    private void forwardRequest(ControllerRequest request, InetAddress sender, Consumer<OperatorResponse> callback) {
-        LOG.warn("operator at {} requested {}", sender.getHostAddress(), request);
-        context.sendToController(
-                request,
-                ELECTION_TIMEOUT_MS,
-                reply -> callback.accept(
-                        reply instanceof ControllerReply.Failure failure
-                                ? new OperatorResponse.Failure(failure.message())
-                                : new OperatorResponse.Success()));
+    private void forwardRequest(ControllerRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {
+        LOG.warn(
+                "operator at {} requested {}",
+                exchange.getSession().getClientAddress().getHostAddress(),
+                request);
+        new ChangeForwarder(exchange, ELECTION_TIMEOUT_MS)
+                .sendChange(
+                        request,
+                        reply -> callback.accept(
+                                reply instanceof ControllerReply.Failure failure
+                                        ? new OperatorResponse.Failure(failure.message())
+                                        : new OperatorResponse.Success()));
     }
 }

@@ -3,6 +3,7 @@ package io.epochlog.kafka.admin;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
@@ -42,7 +44,14 @@ public final class ReassignmentHandler {
             AlterPartitionReassignmentsResponseData response = new AlterPartitionReassignmentsResponseData()
                     .setAllowReplicationFactorChange(request.allowReplicationFactorChange())
                     .setErrorMessage(null);
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
+            DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
+                    request.topics().stream()
+                            .flatMap(topic -> topic.partitions().stream()
+                                    .map(partition -> new TopicPartition(topic.name(), partition.partitionIndex())))
+                            .toList(),
+                    partition -> partition);
             for (ReassignableTopic requested : request.topics()) {
                 ReassignableTopicResponse topicResult = new ReassignableTopicResponse().setName(requested.name());
                 response.responses().add(topicResult);
@@ -54,13 +63,16 @@ public final class ReassignmentHandler {
                     topicResult.partitions().add(result);
                     Consumer<ApiError> onError =
                             error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message());
-                    if (topic == null) {
+                    if (entries.isDuplicate(new TopicPartition(requested.name(), partition.partitionIndex()))) {
+                        onError.accept(DuplicateEntries.ERROR);
+                    } else if (topic == null) {
                         onError.accept(ApiError.reportUnknownTopic(requested.name(), imageCurrent));
                     } else {
                         alterPartition(
                                 request,
                                 new PartitionId(topic.id(), partition.partitionIndex()),
                                 partition.replicas(),
+                                forwarder,
                                 barrier,
                                 onError);
                     }
@@ -90,6 +102,7 @@ public final class ReassignmentHandler {
             AlterPartitionReassignmentsRequestData request,
             PartitionId partitionId,
             @Nullable List<Integer> targetReplicas,
+            ChangeForwarder forwarder,
             CompletionBarrier barrier,
             Consumer<ApiError> onError) {
         PartitionState state = context.getImage().findPartition(partitionId);
@@ -103,11 +116,10 @@ public final class ReassignmentHandler {
                             + state.getFinalReplicas().size() + ", which the request forbids"));
             return;
         }
-        context.forwardToController(
+        forwarder.forwardChange(
                 targetReplicas == null
                         ? new ControllerRequest.CancelReassignment(partitionId)
                         : new ControllerRequest.Reassign(partitionId, targetReplicas),
-                request.timeoutMs(),
                 barrier,
                 onError);
     }

@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
@@ -46,6 +47,7 @@ public final class TopicAdminHandler {
     public void handleCreateTopics(Exchange exchange, CreateTopicsRequestData request) {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
+        ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
         DuplicateEntries<CreatableTopic> entries = new DuplicateEntries<>(request.topics(), CreatableTopic::name);
         for (CreatableTopic topic : entries.getDistinctEntries()) {
             CreatableTopicResult result =
@@ -58,7 +60,7 @@ public final class TopicAdminHandler {
             }
             ControllerRequest.CreateTopic creation = createControllerRequest(topic, request.validateOnly());
             barrier.addPart();
-            context.sendToController(creation, request.timeoutMs(), reply -> {
+            forwarder.sendChange(creation, reply -> {
                 setCreationResult(result, creation, reply);
                 barrier.completePart();
             });
@@ -77,6 +79,7 @@ public final class TopicAdminHandler {
                     .setResponses(
                             new DeletableTopicResultCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             DuplicateEntries<DeleteTopicState> entries = new DuplicateEntries<>(requestedTopics, this::identifyTopic);
             for (DeleteTopicState requested : entries.getDistinctEntries()) {
                 Topic topic = KafkaIds.findTopic(context.getImage(), requested.name(), requested.topicId());
@@ -91,9 +94,8 @@ public final class TopicAdminHandler {
                     result.setErrorCode(refusal.getCode()).setErrorMessage(refusal.message());
                     continue;
                 }
-                context.forwardToController(
+                forwarder.forwardChange(
                         new ControllerRequest.DeleteTopic(KafkaIds.toUuid(result.topicId())),
-                        request.timeoutMs(),
                         barrier,
                         error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message()));
             }

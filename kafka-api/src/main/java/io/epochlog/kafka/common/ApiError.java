@@ -31,6 +31,8 @@ public record ApiError(Errors error, String message) {
             case NO_ELIGIBLE_LEADER -> Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE;
             case NO_REASSIGNMENT_IN_PROGRESS -> Errors.NO_REASSIGNMENT_IN_PROGRESS;
             case STALE_EPOCH -> Errors.NOT_LEADER_OR_FOLLOWER;
+            // The only error after which most admin clients repeat a request.
+            case CONFLICTING_CHANGE -> Errors.NOT_CONTROLLER;
         };
         return new ApiError(error, failure.message());
     }

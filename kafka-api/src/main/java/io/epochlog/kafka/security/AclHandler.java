@@ -3,6 +3,7 @@ package io.epochlog.kafka.security;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.control.ControllerReply;
@@ -155,6 +156,7 @@ public final class AclHandler {
             boolean present,
             CompletionBarrier barrier,
             BiConsumer<Integer, ApiError> errorHandler) {
+        ChangeForwarder forwarder = new ChangeForwarder(exchange, 0);
         for (int index = 0; index < acls.size(); index += MAX_ACLS_PER_CONTROLLER_REQUEST) {
             int startIndex = index;
             int endIndex = Math.min(acls.size(), index + MAX_ACLS_PER_CONTROLLER_REQUEST);
@@ -165,7 +167,7 @@ public final class AclHandler {
                     present ? "adds" : "removes",
                     chunk.stream().map(AclHandler::convertAcl).toList());
             barrier.addPart();
-            context.sendToController(new ControllerRequest.AlterAcls(chunk, present), 0, reply -> {
+            forwarder.sendChange(new ControllerRequest.AlterAcls(chunk, present), reply -> {
                 if (reply instanceof ControllerReply.Failure failure) {
                     for (int failedIndex = startIndex; failedIndex < endIndex; failedIndex++) {
                         errorHandler.accept(failedIndex, ApiError.convertFailure(failure));

@@ -4,11 +4,11 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.sasl.ScramKeys;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.SecurityImage;
-import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,6 +73,7 @@ public final class UserHandler {
                         .add(deletion));
         context.refresher().refreshImage(imageCurrent -> {
             AlterUserScramCredentialsResponseData response = new AlterUserScramCredentialsResponseData();
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, 0);
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             changes.forEach((userName, change) -> {
                 AlterUserScramCredentialsResult result =
@@ -92,13 +93,7 @@ public final class UserHandler {
                         userName,
                         alteration.verifiers().keySet(),
                         alteration.removedMechanisms());
-                barrier.addPart();
-                context.sendToController(alteration, 0, reply -> {
-                    if (reply instanceof ControllerReply.Failure failure) {
-                        errorHandler.accept(ApiError.convertFailure(failure));
-                    }
-                    barrier.completePart();
-                });
+                forwarder.forwardChange(alteration, barrier, errorHandler);
             });
             barrier.completePart();
         });

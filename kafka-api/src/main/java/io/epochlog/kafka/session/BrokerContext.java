@@ -1,7 +1,5 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.kafka.common.ApiError;
-import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.ImageRefresher;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.common.TimerWheel;
@@ -48,23 +46,15 @@ public record BrokerContext(
         return controller.getImage();
     }
 
-    /** Like {@link #sendToController}, as a part of {@code barrier}, for a reply that is a success or an error. */
-    public void forwardToController(
-            ControllerRequest request, int clientTimeoutMs, CompletionBarrier barrier, Consumer<ApiError> onError) {
-        barrier.addPart();
-        sendToController(request, clientTimeoutMs, reply -> {
-            if (reply instanceof ControllerReply.Failure failure) {
-                onError.accept(ApiError.convertFailure(failure));
-            }
-            barrier.completePart();
-        });
+    /** Sends a query on a client's behalf. Changes go through a {@link ChangeForwarder}. */
+    public void sendToController(ControllerRequest request, int clientTimeoutMs, Consumer<ControllerReply> callback) {
+        controller.sendRequest(request, selectControllerTimeoutMs(clientTimeoutMs), callback);
     }
 
-    /** Sends a request on a client's behalf. A {@code clientTimeoutMs} that is not positive selects the default. */
-    public void sendToController(ControllerRequest request, int clientTimeoutMs, Consumer<ControllerReply> callback) {
-        long timeoutMs = clientTimeoutMs > 0
+    /** A {@code clientTimeoutMs} that is not positive selects the default. */
+    long selectControllerTimeoutMs(int clientTimeoutMs) {
+        return clientTimeoutMs > 0
                 ? Math.min(clientTimeoutMs, MAX_CONTROLLER_TIMEOUT_MS)
                 : settings.controllerTimeoutMs();
-        controller.sendRequest(request, timeoutMs, callback);
     }
 }

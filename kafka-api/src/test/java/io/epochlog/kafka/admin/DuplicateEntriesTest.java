@@ -11,6 +11,8 @@ import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -19,6 +21,8 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.ElectLeadersResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,37 @@ class DuplicateEntriesTest {
                 .topics()
                 .find("events")
                 .partitions());
+    }
+
+    @Test
+    void refusesTwoReassignments() {
+        var request = new AlterPartitionReassignmentsRequestData();
+        for (List<Integer> replicas : List.of(List.of(1, 2, 3), List.of(3, 2, 1))) {
+            request.topics()
+                    .add(new AlterPartitionReassignmentsRequestData.ReassignableTopic()
+                            .setName("events")
+                            .setPartitions(List.of(new AlterPartitionReassignmentsRequestData.ReassignablePartition()
+                                    .setReplicas(replicas))));
+        }
+
+        assertRefused(client.callApi(request, AlterPartitionReassignmentsResponseData.class)
+                .responses()
+                .getFirst()
+                .partitions());
+    }
+
+    @Test
+    void refusesTwoElections() {
+        var request = new ElectLeadersRequestData();
+        request.topicPartitions()
+                .add(new ElectLeadersRequestData.TopicPartitions()
+                        .setTopic("events")
+                        .setPartitions(List.of(0, 0)));
+
+        assertRefused(client.callApi(request, ElectLeadersResponseData.class)
+                .replicaElectionResults()
+                .getFirst()
+                .partitionResult());
     }
 
     private void assertRefused(Iterable<?> results) {

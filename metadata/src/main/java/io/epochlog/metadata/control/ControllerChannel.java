@@ -5,6 +5,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,19 @@ public interface ControllerChannel {
      * exactly once and, unless the request timed out, only after the image reflects the reply.
      */
     void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback);
+
+    /**
+     * Like {@link #sendRequest}, for a client's change. The connection ID of {@code origin} need only be unique in this
+     * process. The request is not sent, or sent again, once {@code isAbandoned} is true.
+     */
+    default void sendClientChange(
+            ControllerRequest request,
+            RequestOrigin origin,
+            BooleanSupplier isAbandoned,
+            long timeoutMs,
+            Consumer<ControllerReply> callback) {
+        sendRequest(origin.checkOnly() ? new ControllerRequest.RefreshMetadata() : request, timeoutMs, callback);
+    }
 
     /**
      * Returns the monotonic time in milliseconds at which the active controller last confirmed that the image is

@@ -19,5 +19,7 @@ public enum ControllerError {
     NO_ELIGIBLE_LEADER,
     NO_REASSIGNMENT_IN_PROGRESS,
     /** The request names a leader epoch that has ended. */
-    STALE_EPOCH
+    STALE_EPOCH,
+    /** The request may be older than a change that it would undo. Sent only for a request with a {@link RequestOrigin}. */
+    CONFLICTING_CHANGE
 }

@@ -1,0 +1,68 @@
+package io.epochlog.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.network.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HealthQueryTest {
+    private final InMemoryCluster cluster = new InMemoryCluster();
+
+    @Test
+    void namesFailedReplicaOfLeaderlessPartition() {
+        ClusterView view = ClusterView.connect(
+                (broker, request) -> failFirstBroker(cluster.sendRequest(broker, request)),
+                List.of(new Endpoint("host", 2)));
+
+        HealthReport report = new HealthQuery(view).fetchReport(Duration.ofSeconds(1));
+
+        assertThat(report.formatSummary()).contains("brokers that elections wait for, unless declared lost (1): 1");
+    }
+
+    @Test
+    void failedQueryIsNotReportedAsNoSlowBroker() {
+        ClusterView view = cluster.connectView();
+        cluster.unreachableBrokerIds.addAll(cluster.logs.keySet());
+
+        assertThatThrownBy(view::fetchSlowBrokerIds).hasMessageContaining("no answer");
+    }
+
+    private static OperatorResponse failFirstBroker(OperatorResponse response) {
+        return switch (response) {
+            case OperatorResponse.Cluster state ->
+                new OperatorResponse.Cluster(
+                        true,
+                        state.brokers().stream()
+                                .map(broker -> broker.withLive(broker.identity().brokerId() != 1))
+                                .toList(),
+                        state.topicNames());
+            case OperatorResponse.TopicState(Topic topic) ->
+                new OperatorResponse.TopicState(new Topic(
+                        topic.id(),
+                        topic.name(),
+                        topic.config(),
+                        List.of(new PartitionState(
+                                List.of(1, 2, 3),
+                                List.of(),
+                                null,
+                                3,
+                                1,
+                                topic.partitions().getFirst().isr(),
+                                null,
+                                -1,
+                                -1,
+                                0,
+                                List.of()))));
+            case OperatorResponse.Failure(String message)
+            when message.contains("DescribeControllers") ->
+                new OperatorResponse.Controllers(9, List.of(9), List.of(), List.of());
+            default -> response;
+        };
+    }
+}

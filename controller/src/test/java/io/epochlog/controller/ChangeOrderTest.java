@@ -1,0 +1,147 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.Acl;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.ScramVerifier;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.RequestOrigin;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request that is delayed on its connection never undoes a change from another connection. */
+class ChangeOrderTest {
+    private TestCluster cluster = new TestCluster(3);
+    private long nextConnectionId = 1;
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3})
+    void refusesSettingThatAnotherConnectionSetLater(int featureVersion) {
+        cluster = new TestCluster(1, 3, ControllerSettings.DEFAULTS.withInitialFeatureVersion(featureVersion));
+        UUID topicId = cluster.createTopic("events", 1);
+        RequestOrigin delayed = openConnection();
+        // This is the value that the topic has already.
+        assertAccepted(openConnection(), createRetentionChange(topicId, -1));
+
+        assertRefused(delayed, createRetentionChange(topicId, 1_000));
+        cluster.failOverController();
+        assertRefused(delayed, createRetentionChange(topicId, 1_000));
+        cluster.runForMs(1_000);
+        assertThat(cluster.getError(new ControllerRequest.FinalizeUpgrade())).isEqualTo(ControllerError.NONE);
+        for (int index = 0; index < 40; index++) {
+            cluster.sendRequest(new ControllerRequest.AllocateProducerIds());
+        }
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        TestCluster.CONTROLLER_IDS.forEach(cluster::startController);
+        assertRefused(delayed, createRetentionChange(topicId, 1_000));
+
+        assertAccepted(openConnection(), createRetentionChange(topicId, 1_000));
+    }
+
+    @Test
+    void acceptsChangesOfOneConnectionAndOfOtherResourcesAcrossFailover() {
+        RequestOrigin origin = openConnection();
+        UUID topicId = cluster.createTopic("events", 1);
+        assertAccepted(openConnection(), createRetentionChange(cluster.createTopic("other", 1), 5));
+        assertAccepted(origin, createRetentionChange(topicId, 1_000));
+        cluster.failOverController();
+
+        assertAccepted(origin, createRetentionChange(topicId, 2_000));
+    }
+
+    @Test
+    void repeatedValueDoesNotAuthorizeTheNextDelayedRequest() {
+        UUID topicId = cluster.createTopic("events", 1);
+        RequestOrigin delayed = openConnection();
+        assertAccepted(openConnection(), createRetentionChange(topicId, -1));
+
+        assertAccepted(delayed, createRetentionChange(topicId, -1));
+        assertRefused(delayed, createRetentionChange(topicId, 1_000));
+    }
+
+    @Test
+    void refusesEveryChangeOfRecreatedTopic() {
+        UUID oldTopicId = cluster.createTopic("events", 1);
+        RequestOrigin delayed = openConnection();
+        assertAccepted(openConnection(), new ControllerRequest.DeleteTopic(oldTopicId));
+        PartitionId partitionId = new PartitionId(cluster.createTopic("events", 1), 0);
+
+        assertRefused(delayed, new ControllerRequest.DeleteTopic(partitionId.topicId()));
+        assertRefused(
+                delayed,
+                new ControllerRequest.DeleteRecords(
+                        partitionId, cluster.getPartition(partitionId).epoch(), 1));
+        assertRefused(delayed, createRetentionChange(partitionId.topicId(), 1_000));
+        assertRefused(delayed, new ControllerRequest.AddPartitions(partitionId.topicId(), 1, 2, List.of(), false));
+        assertRefused(delayed, new ControllerRequest.ForceElection(partitionId, -1));
+    }
+
+    @Test
+    void refusesDelayedGrantOfRevokedAccess() {
+        List<Acl> acls = List.of(new Acl("User:alice", "*", 2, "events", false, 3, true));
+        RequestOrigin delayed = openConnection();
+        assertAccepted(openConnection(), new ControllerRequest.AlterAcls(acls, false));
+        assertAccepted(openConnection(), new ControllerRequest.AlterUser("alice", Map.of(), List.of("SCRAM-SHA-256")));
+
+        assertRefused(delayed, new ControllerRequest.AlterAcls(acls, true));
+        assertRefused(
+                delayed,
+                new ControllerRequest.AlterUser(
+                        "alice", Map.of("SCRAM-SHA-256", new ScramVerifier(4_096, "", "", "")), List.of()));
+    }
+
+    @Test
+    void evictedChangesConflictOnlyWithOlderForeignConnections() {
+        UUID topicId = cluster.createTopic("events", 1);
+        RequestOrigin delayed = openConnection();
+        RequestOrigin origin = openConnection();
+        assertAccepted(origin, createRetentionChange(topicId, -1));
+        assertAccepted(
+                origin,
+                new ControllerRequest.AlterAcls(
+                        IntStream.rangeClosed(0, 10_000)
+                                .mapToObj(index -> new Acl("User:" + index, "*", 2, "events", false, 3, true))
+                                .toList(),
+                        false));
+
+        assertRefused(delayed, createRetentionChange(topicId, 1_000));
+        assertAccepted(origin, createRetentionChange(topicId, 1_000));
+    }
+
+    private RequestOrigin openConnection() {
+        cluster.runForMs(100);
+        return new RequestOrigin(
+                nextConnectionId++, cluster.getBroker(1).client.getImageIndexForNewConnection(), false);
+    }
+
+    private static ControllerRequest createRetentionChange(UUID topicId, long retentionMs) {
+        return new ControllerRequest.AlterTopicSettings(
+                topicId, Map.of("retention.ms", String.valueOf(retentionMs)), List.of(), false);
+    }
+
+    private void assertAccepted(RequestOrigin origin, ControllerRequest request) {
+        assertThat(sendChange(origin, request)).isEqualTo(new ControllerReply.Success());
+    }
+
+    private void assertRefused(RequestOrigin origin, ControllerRequest request) {
+        assertThat(sendChange(origin, request))
+                .hasFieldOrPropertyWithValue("error", ControllerError.CONFLICTING_CHANGE);
+    }
+
+    private ControllerReply sendChange(RequestOrigin origin, ControllerRequest request) {
+        List<ControllerReply> replies = new ArrayList<>();
+        cluster.getBroker(1).client.sendClientChange(request, origin, () -> false, 10_000, replies::add);
+        cluster.waitUntil(() -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+}

@@ -1,0 +1,103 @@
+package io.epochlog.kafka.session;
+
+import io.epochlog.kafka.common.ApiError;
+import io.epochlog.kafka.common.CompletionBarrier;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.RequestOrigin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Sends the changes of one administrative request to the controller, unless its client has disconnected. The controller
+ * refuses a change that may be older than one that it would undo (see {@link RequestOrigin}). The connection is then closed:
+ * a client that still waits can repeat the request on a new one, and one that gave up does not. Confined to the state thread.
+ */
+public final class ChangeForwarder {
+    private final Exchange exchange;
+    private final Session session;
+    private final BrokerContext context;
+    private final long deadlineMs;
+    private final List<Change> unsentChanges = new ArrayList<>();
+    private boolean conflicting;
+
+    /** A {@code clientTimeoutMs} that is not positive selects the default. */
+    public ChangeForwarder(Exchange exchange, int clientTimeoutMs) {
+        this.exchange = exchange;
+        session = exchange.getSession();
+        context = session.getContext();
+        deadlineMs = context.getLoop().getMonotonicMs() + context.selectControllerTimeoutMs(clientTimeoutMs);
+    }
+
+    /** Like {@link #sendChange}, as a part of {@code barrier}, for a reply that is a success or an error. */
+    public void forwardChange(ControllerRequest request, CompletionBarrier barrier, Consumer<ApiError> onError) {
+        barrier.addPart();
+        sendChange(request, reply -> {
+            if (reply instanceof ControllerReply.Failure failure) {
+                onError.accept(ApiError.convertFailure(failure));
+            }
+            barrier.completePart();
+        });
+    }
+
+    /** Sends {@code request} together with the others of the current task. */
+    public void sendChange(ControllerRequest request, Consumer<ControllerReply> callback) {
+        if (unsentChanges.isEmpty()) {
+            context.getLoop().execute(this::flushChanges);
+        }
+        unsentChanges.add(new Change(request, callback));
+    }
+
+    /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
+    private void flushChanges() {
+        List<Change> changes = List.copyOf(unsentChanges);
+        unsentChanges.clear();
+        List<ControllerReply> failures = new ArrayList<>();
+        CompletionBarrier checks = new CompletionBarrier(() -> changes.forEach(change -> {
+            if (failures.isEmpty()) {
+                sendRequest(change.request(), false, reply -> completeChange(change, reply));
+            } else {
+                completeChange(change, failures.getFirst());
+            }
+        }));
+        if (changes.size() > 1) {
+            for (Change change : changes) {
+                checks.addPart();
+                sendRequest(change.request(), true, reply -> {
+                    if (reply instanceof ControllerReply.Failure) {
+                        failures.add(reply);
+                    }
+                    checks.completePart();
+                });
+            }
+        }
+        checks.completePart();
+    }
+
+    private void sendRequest(ControllerRequest request, boolean checkOnly, Consumer<ControllerReply> callback) {
+        context.controller()
+                .sendClientChange(
+                        request,
+                        new RequestOrigin(session.getConnectionId(), session.getInitialImageIndex(), checkOnly),
+                        session::isClosed,
+                        Math.max(1, deadlineMs - context.getLoop().getMonotonicMs()),
+                        callback);
+    }
+
+    private void completeChange(Change change, ControllerReply reply) {
+        conflicting |= reply instanceof ControllerReply.Failure failure
+                && failure.error() == ControllerError.CONFLICTING_CHANGE;
+        // The Java client repeats every request after a disconnect, but only some after an error.
+        if (conflicting && session.isJavaClient()) {
+            session.closeConnection();
+        }
+        change.callback().accept(reply);
+        if (conflicting && exchange.isCompleted()) {
+            session.closeConnection();
+        }
+    }
+
+    private record Change(ControllerRequest request, Consumer<ControllerReply> callback) {}
+}

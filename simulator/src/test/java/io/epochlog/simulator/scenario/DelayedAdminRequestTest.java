@@ -1,0 +1,78 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Administrative requests that reach a broker or the controller after their client gave up. */
+final class DelayedAdminRequestTest {
+    private static final PartitionId NEW_PARTITION_ID = new PartitionId(new UUID(2, 2), 0);
+
+    private final ClusterScenario scenario = new ClusterScenario();
+
+    @Test
+    void deletionFromOlderConnectionKeepsRecordsOfRecreatedTopic() {
+        KafkaTestClient delayedClient = scenario.connectClient(A);
+        scenario.callController(B, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID));
+        scenario.callController(
+                B,
+                new ControllerRequest.CreateTopic(
+                        NEW_PARTITION_ID.topicId(),
+                        Scenario.TOPIC_NAME,
+                        -1,
+                        -1,
+                        List.of(List.of(A, B, C)),
+                        Map.of(),
+                        false));
+        scenario.waitUntil(() -> scenario.isEpochCommitted(A, NEW_PARTITION_ID));
+        scenario.commitRecords(A, 10);
+
+        assertThat(delayedClient.deleteRecords(5)).isEqualTo("NOT_CONTROLLER");
+        assertThat(delayedClient.isClosed()).isTrue();
+        assertThat(scenario.getImage().findPartition(NEW_PARTITION_ID).minLogStartOffset())
+                .isZero();
+
+        scenario.checker.getDeletionChecker().recordDeletionRequest(NEW_PARTITION_ID, 5);
+        assertThat(scenario.connectClient(A).deleteRecords(5)).isEqualTo("logStartOffset=5");
+    }
+
+    @Test
+    void deletionIsNotSentToControllersThatStartAfterItsClientDisconnected() {
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(500);
+        SimulatedCluster.CONTROLLER_IDS.forEach(id -> scenario.getNode(id).kill());
+        KafkaTestClient client = scenario.connectClient(A);
+        scenario.simulation.scheduleMs(1_500, client::close);
+        assertThat(client.deleteRecords(5)).isEqualTo(KafkaTestClient.DISCONNECTED);
+
+        SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
+        scenario.runForMs(6_000);
+
+        assertThat(scenario.getState().minLogStartOffset()).isZero();
+    }
+
+    @Test
+    void connectionAcceptedAfterPauseCountsAsOlderThanThePause() {
+        ControllerChannel channel = scenario.getBroker(C).node().getController();
+        long indexBeforePause = channel.getImageIndexForNewConnection();
+        scenario.getNode(C).pause();
+        scenario.runForMs(3_000);
+        scenario.getNode(C).resume();
+        scenario.waitUntil(() -> channel.getImage().getIndex() > indexBeforePause);
+        assertThat(channel.getImageIndexForNewConnection()).isEqualTo(indexBeforePause);
+
+        scenario.runForMs(1_000);
+        assertThat(channel.getImageIndexForNewConnection())
+                .isEqualTo(channel.getImage().getIndex());
+    }
+}
