@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 class MessageFuzzTest {
     private final TestCluster cluster = new TestCluster(4);
-    private final PartitionId partitionId = cluster.createPartition(1, 2, 3);
+    private PartitionId partitionId = cluster.createPartition(1, 2, 3);
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
@@ -84,12 +84,15 @@ class MessageFuzzTest {
         };
         int activeId = cluster.getActiveId();
         for (int round = 0; round < 5_000; round++) {
+            if (cluster.getPartition(partitionId) == null) {
+                // A mutation has turned a request into the topic's deletion.
+                partitionId = cluster.createPartition(2, 3, 4);
+            }
             List<BrokerMessage> messages = listBrokerMessages();
             PeerConnection connection =
                     network.connect(activeId, cluster.voters.get(activeId), PeerService.CONTROL, listener);
             connection.send(heartbeat.duplicate());
-            connection.send(mutateBytes(
-                    BrokerMessage.CODEC.encode(messages.get(random.nextInt(messages.size())), FeatureVersion.LATEST)));
+            connection.send(mutateBytes(BrokerMessage.CODEC.encode(messages.get(random.nextInt(messages.size())))));
             cluster.runForMs(5);
             connection.close();
         }
