@@ -30,9 +30,12 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.jspecify.annotations.Nullable;
@@ -110,8 +113,11 @@ final class ClassicGroupApi {
                 new PendingRequest<HeartbeatResponseData>(
                         (shard, reply) -> reply.complete(shard.callGroup(
                                 request.groupId(),
-                                machine -> machine.applyResult(
-                                        machine.getStateMachine().classicGroupHeartbeat(context, request)))),
+                                machine -> machine.applyResult(machine.getStateMachine()
+                                        .classicGroupHeartbeat(
+                                                context,
+                                                request.setGenerationId(
+                                                        machine.translateGeneration(request.generationId())))))),
                         error -> new HeartbeatResponseData().setErrorCode(replaceLoadError(error, Errors.NONE)),
                         callback::accept));
     }
@@ -157,11 +163,25 @@ final class ClassicGroupApi {
                 + (replacedProtocols == null ? identityBytes : -MemberMemory.estimateProtocolBytes(replacedProtocols));
         // A member's metadata lists its partitions, and so varies between rebalances.
         machine.checkAdmission(replacedProtocols == null ? addedBytes : 0);
-        machine.applyResult(machine.getStateMachine().classicGroupJoin(context, request, reply, true));
+        boolean wasConsumerGroup = machine.findGroup() instanceof ConsumerGroup;
+        CoordinatorResult<Boolean, CoordinatorRecord> result =
+                machine.getStateMachine().classicGroupJoin(context, request, reply, true);
+        if (wasConsumerGroup
+                && machine.findGroup() instanceof ClassicGroup group
+                && group.isInState(ClassicGroupState.STABLE)) {
+            // Kafka takes the target assignments for ownership. The rebalance must start before the group's record
+            // is logged, so that the record marks it as pending.
+            machine.startRebalance(group, "the group has migrated to the classic protocol");
+        }
+        machine.applyResult(result);
         if (machine.findGroup() instanceof ClassicGroup group) {
             machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
             if (replacedProtocols != null && request.memberId().isEmpty()) {
                 machine.recordDepartures();
+                if (reply.isDone() && reply.join().errorCode() == Errors.NONE.code()) {
+                    new ClassicOwnership(machine, group)
+                            .handleStaticReplacement(replacedProtocols, request.protocols());
+                }
             }
         }
     }
@@ -217,6 +237,7 @@ final class ClassicGroupApi {
             request.setProtocolName(null);
             var _ = reply.thenAccept(response -> response.setProtocolName(protocolName));
         }
+        request.setGenerationId(machine.translateGeneration(request.generationId()));
         machine.applyResult(machine.getStateMachine().classicGroupSync(context, request, reply));
     }
 

@@ -39,10 +39,31 @@ final class ClassicMembership {
                 && !value.members().isEmpty()) {
             value.members()
                     .add(new MemberMetadata()
-                            .setMemberId("departed-" + value.currentStateTimestamp())
+                            .setMemberId(formatMarkerId(value))
                             .setSessionTimeout(DEPARTED_SESSION_TIMEOUT_MS)
                             .setSubscription(value.members().getFirst().subscription()));
         }
+    }
+
+    /**
+     * Returns the generation to validate in place of a request's {@code generationId}. After a migration from KIP-848, each
+     * member has its last member epoch until it rejoins. ILLEGAL_GENERATION would end its heartbeats, so that it could expire
+     * while it still processes its partitions, and would refuse its last commit.
+     */
+    int translateGeneration(@Nullable Group group, int generationId) {
+        if (group instanceof ClassicGroup classicGroup
+                && classicGroup.isInState(ClassicGroupState.PREPARING_REBALANCE)
+                && generationId >= 0
+                && generationId < classicGroup.generationId()) {
+            GroupMetadataValue value = shard.getLiveRecords().findClassicGroup(classicGroup.groupId());
+            if (value != null
+                    && value.generation() == classicGroup.generationId()
+                    && !value.members().isEmpty()
+                    && value.members().getLast().memberId().equals(formatMarkerId(value))) {
+                return classicGroup.generationId();
+            }
+        }
+        return generationId;
     }
 
     void recordDepartures(ClassicGroup group) {
@@ -75,5 +96,9 @@ final class ClassicMembership {
 
     long getHeapBytes() {
         return countedBytes + uncountedBytes;
+    }
+
+    private static String formatMarkerId(GroupMetadataValue value) {
+        return "departed-" + value.currentStateTimestamp();
     }
 }

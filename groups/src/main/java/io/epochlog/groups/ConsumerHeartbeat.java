@@ -10,6 +10,9 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
@@ -28,16 +31,58 @@ record ConsumerHeartbeat(
         if (joining && member != null) {
             checkRepeatedJoin(member);
         }
+        if (joining || isFullRequest(request)) {
+            completeSubscription();
+        }
         if (joining || (request.memberEpoch() > 0 && member != null)) {
             admitSubscription(member != null ? member : findReplacedMember());
         }
-        ConsumerGroupHeartbeatResponseData response = joining
-                        && machine.findGroup() instanceof ClassicGroup group
+        ConsumerGroupHeartbeatResponseData response =
+                machine.getAcknowledgements().runHeartbeat(request, () -> joining ? runJoin() : callKafka());
+        return response.setHeartbeatIntervalMs(machine.getHeartbeatIntervalMs());
+    }
+
+    /** A client repeats all of its fields after a failed heartbeat. */
+    static boolean isFullRequest(ConsumerGroupHeartbeatRequestData request) {
+        return request.rebalanceTimeoutMs() >= 0
+                && request.subscribedTopicNames() != null
+                && request.topicPartitions() != null;
+    }
+
+    /** In a full request, clients omit the kind of subscription that they do not use. Kafka would keep its previous value. */
+    private void completeSubscription() {
+        request.setSubscribedTopicNames(Objects.requireNonNullElse(request.subscribedTopicNames(), List.of()))
+                .setSubscribedTopicRegex(Objects.requireNonNullElse(request.subscribedTopicRegex(), ""));
+    }
+
+    private ConsumerGroupHeartbeatResponseData runJoin() {
+        ConsumerGroupHeartbeatResponseData response = machine.findGroup() instanceof ClassicGroup group
                         && !group.isEmpty()
                         && group.usesConsumerGroupProtocol()
                 ? new ProtocolUpgrade(machine, group).runUpgrade(context, request.instanceId(), this::callKafka)
                 : callKafka();
-        return response.setHeartbeatIntervalMs(machine.getHeartbeatIntervalMs());
+        removeInheritedSettings();
+        return response;
+    }
+
+    /** Kafka copies a replaced static member's assignor and rack to a successor that has none. */
+    private void removeInheritedSettings() {
+        ConsumerGroup group = (ConsumerGroup) Objects.requireNonNull(machine.findGroup());
+        ConsumerGroupMember member = Objects.requireNonNull(machine.findConsumerMember(request.memberId()));
+        boolean assignorInherited =
+                request.serverAssignor() == null && member.serverAssignorName().isPresent();
+        if (assignorInherited || (request.rackId() == null && member.rackId() != null)) {
+            ConsumerGroupMember corrected = new ConsumerGroupMember.Builder(member)
+                    .setServerAssignorName(request.serverAssignor())
+                    .setRackId(request.rackId())
+                    .build();
+            machine.applyResult(new CoordinatorResult<Void, CoordinatorRecord>(
+                    List.of(GroupCoordinatorRecordHelpers.newConsumerGroupMemberSubscriptionRecord(
+                            group.groupId(), corrected))));
+        }
+        if (assignorInherited) {
+            machine.incrementGroupEpoch(group);
+        }
     }
 
     /**

@@ -12,6 +12,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
@@ -35,6 +36,7 @@ final class GroupMachine {
     private final RegexSubscriptions regexes;
     private final HeartbeatIntervals heartbeatIntervals;
     private final ClassicMembership classicMembership;
+    private final AssignmentAcknowledgements acknowledgements;
     private long heapBytes;
 
     /** {@code taskRunner} runs the work that no request starts. */
@@ -42,6 +44,7 @@ final class GroupMachine {
         this.groupId = groupId;
         this.thread = thread;
         this.shard = shard;
+        acknowledgements = new AssignmentAcknowledgements(this, thread.getLoop());
         classicMembership = new ClassicMembership(shard);
         scheduler = new ShardScheduler(
                 thread.getLoop(),
@@ -83,6 +86,7 @@ final class GroupMachine {
                                     GroupMetadataManager.groupSessionTimeoutKey(groupId, memberId), timeoutMs)));
         } else if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recountHeapBytes(group);
+            new ClassicOwnership(this, group).checkPartitionCounts();
         }
     }
 
@@ -107,6 +111,9 @@ final class GroupMachine {
                     ClassicMembership.markPendingRebalance(findGroup(), record);
                     heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
                     regexes.observeRecord(record);
+                    if (record.value() == null && record.key() instanceof ConsumerGroupMemberMetadataKey key) {
+                        acknowledgements.removeMember(key.memberId());
+                    }
                 }
                 shard.getWriter().addRecords(result.records());
             } catch (ApiException exception) {
@@ -122,6 +129,17 @@ final class GroupMachine {
     void handleTopicChanges(TopicCatalog.Delta delta) {
         manager.onMetadataUpdate(delta, getTopics());
         regexes.handleTopicChanges(delta);
+        if (findGroup() instanceof ClassicGroup group
+                && delta.changedTopicIds().stream()
+                        .anyMatch(topicId -> group.isSubscribedToTopic(
+                                getTopics().topicMetadata(topicId).orElseThrow().name()))) {
+            new ClassicOwnership(this, group).checkPartitionCounts();
+        }
+    }
+
+    /** {@code group} must be stable. */
+    void startRebalance(ClassicGroup group, String reason) {
+        applyResult(KafkaInternals.prepareRebalance(manager, group, reason));
     }
 
     /** Makes the next heartbeat compute a new target assignment. */
@@ -130,6 +148,11 @@ final class GroupMachine {
                 List.of(GroupCoordinatorRecordHelpers.newConsumerGroupEpochRecord(
                         groupId, group.groupEpoch() + 1, group.metadataHash()))));
         group.requestMetadataRefresh();
+    }
+
+    /** See {@link ClassicMembership#translateGeneration}. */
+    int translateGeneration(int generationId) {
+        return classicMembership.translateGeneration(findGroup(), generationId);
     }
 
     /** Must follow every operation that can remove a member of a classic group. */
@@ -167,6 +190,10 @@ final class GroupMachine {
 
     ClassicMembership getClassicMembership() {
         return classicMembership;
+    }
+
+    AssignmentAcknowledgements getAcknowledgements() {
+        return acknowledgements;
     }
 
     TopicCatalog getTopics() {

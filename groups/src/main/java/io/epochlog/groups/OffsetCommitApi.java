@@ -101,7 +101,12 @@ final class OffsetCommitApi {
         // Entries that repeat a topic become one change, whose growth can then be computed.
         request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
         CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result = shard.callGroup(
-                request.groupId(), machine -> machine.getStateMachine().commitOffset(context, request));
+                request.groupId(),
+                machine -> machine.getStateMachine()
+                        .commitOffset(
+                                context,
+                                request.setGenerationIdOrMemberEpoch(
+                                        machine.translateGeneration(request.generationIdOrMemberEpoch()))));
         List<OffsetChange> commits = new ArrayList<>();
         result.records().forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
         shard.getOffsetMemory().checkGroupCreation(request.groupId(), Errors.INVALID_COMMIT_OFFSET_SIZE);

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
@@ -16,7 +17,6 @@ import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestContext;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
@@ -91,7 +91,9 @@ final class ProtocolUpgrade {
             ConsumerProtocolSubscription subscription = requireWellFormed(EmbeddedProtocol.parseSubscription(
                     member.metadata(group.protocolName().orElseThrow())));
             // Kafka refuses to lose an assignor's user data, but librdkafka's is only a copy of the member's own.
-            if (Objects.equals(owned.userData(), subscription.userData())) {
+            // After a static member's restart, it is a copy of the predecessor's.
+            if (group.protocolName().orElseThrow().equals(CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME)
+                    || Objects.equals(owned.userData(), subscription.userData())) {
                 owned.setUserData(null);
             }
             subscription
@@ -105,7 +107,7 @@ final class ProtocolUpgrade {
     /** Adds the partition to {@code assignment} if it exists and has no owner, and returns whether it did. */
     private boolean claimPartition(ConsumerProtocolAssignment assignment, String topicName, int index) {
         if (index < 0
-                || index >= getPartitionCount(topicName)
+                || index >= machine.getTopics().getPartitionCount(topicName)
                 || !ownedPartitions.add(new TopicPartition(topicName, index))) {
             return false;
         }
@@ -117,15 +119,8 @@ final class ProtocolUpgrade {
 
     private boolean hasUnownedPartition(ConsumerGroup upgraded) {
         return upgraded.subscribedTopicNames().keySet().stream()
-                .anyMatch(name -> IntStream.range(0, getPartitionCount(name))
+                .anyMatch(name -> IntStream.range(0, machine.getTopics().getPartitionCount(name))
                         .anyMatch(index -> !ownedPartitions.contains(new TopicPartition(name, index))));
-    }
-
-    private int getPartitionCount(String topicName) {
-        return machine.getTopics()
-                .topicMetadata(topicName)
-                .map(TopicMetadata::partitionCount)
-                .orElse(0);
     }
 
     private static <T> T requireWellFormed(@Nullable T message) {

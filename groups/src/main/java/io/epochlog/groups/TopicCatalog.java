@@ -77,6 +77,11 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return topicId.equals(Uuid.ZERO_UUID) ? topicsByName.get(name) : topicsById.get(topicId);
     }
 
+    /** Returns 0 for an unknown topic. */
+    int getPartitionCount(String topicName) {
+        return topicMetadata(topicName).map(TopicMetadata::partitionCount).orElse(0);
+    }
+
     int getFeatureVersion() {
         return image.getFeatureVersion();
     }
