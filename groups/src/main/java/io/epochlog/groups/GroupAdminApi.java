@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 
 /** Serves the requests that list, describe and delete groups. Called on the state thread. */
 final class GroupAdminApi {
@@ -71,9 +72,12 @@ final class GroupAdminApi {
                 (shard, groupId) -> budget.readWithinBudget(() -> {
                     DescribeGroupsResponseData.DescribedGroup group = shard.callGroup(
                             groupId,
-                            machine -> machine.getStateMachine()
-                                    .describeGroups(context, List.of(groupId), Shard.LATEST_STATE)
-                                    .getFirst());
+                            machine -> machine.isRecentlyUpgraded()
+                                            && machine.findGroup() instanceof ConsumerGroup upgraded
+                                    ? describeUpgradedGroup(upgraded)
+                                    : machine.getStateMachine()
+                                            .describeGroups(context, List.of(groupId), Shard.LATEST_STATE)
+                                            .getFirst());
                     // KAFKA-21648: during a rebalance, members may already have released their last assignments.
                     if (!group.groupState().equals(ClassicGroupState.STABLE.toString())) {
                         group.members()
@@ -116,6 +120,24 @@ final class GroupAdminApi {
                         new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()),
                 results -> callback.accept(
                         new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results))));
+    }
+
+    /**
+     * An admin client falls back to DescribeGroups for a classic group, and fails if that group has migrated meanwhile. The
+     * migration is therefore described as a rebalance, in which members have no assignments.
+     */
+    private static DescribeGroupsResponseData.DescribedGroup describeUpgradedGroup(ConsumerGroup group) {
+        return new DescribeGroupsResponseData.DescribedGroup()
+                .setGroupId(group.groupId())
+                .setProtocolType(group.protocolType())
+                .setGroupState(ClassicGroupState.PREPARING_REBALANCE.toString())
+                .setMembers(group.members().values().stream()
+                        .map(member -> new DescribeGroupsResponseData.DescribedGroupMember()
+                                .setMemberId(member.memberId())
+                                .setGroupInstanceId(member.instanceId())
+                                .setClientId(member.clientId())
+                                .setClientHost(member.clientHost()))
+                        .toList());
     }
 
     private static DeletableGroupResult deleteGroup(Shard shard, RequestContext context, String groupId) {

@@ -27,6 +27,9 @@ final class GroupMachine {
     /** The group's and the shard's indexes by topic name. */
     private static final int SUBSCRIBED_TOPIC_BYTES = 250;
 
+    /** Exceeds the default {@code default.api.timeout.ms} of admin clients. */
+    private static final long RECENT_UPGRADE_INTERVAL_MS = 120_000;
+
     private final String groupId;
     private final GroupThread thread;
     private final Shard shard;
@@ -38,6 +41,7 @@ final class GroupMachine {
     private final ClassicMembership classicMembership;
     private final AssignmentAcknowledgements acknowledgements;
     private long heapBytes;
+    private long recentUpgradeEndMs = Long.MIN_VALUE;
 
     /** {@code taskRunner} runs the work that no request starts. */
     GroupMachine(String groupId, GroupThread thread, Shard shard, BiConsumer<GroupMachine, Runnable> taskRunner) {
@@ -153,6 +157,15 @@ final class GroupMachine {
     /** See {@link ClassicMembership#translateGeneration}. */
     int translateGeneration(int generationId) {
         return classicMembership.translateGeneration(findGroup(), generationId);
+    }
+
+    void recordUpgrade() {
+        recentUpgradeEndMs = thread.getLoop().getMonotonicMs() + RECENT_UPGRADE_INTERVAL_MS;
+    }
+
+    /** Returns whether a running admin call may have seen this group before its migration to KIP-848. */
+    boolean isRecentlyUpgraded() {
+        return thread.getLoop().getMonotonicMs() < recentUpgradeEndMs;
     }
 
     /** Must follow every operation that can remove a member of a classic group. */

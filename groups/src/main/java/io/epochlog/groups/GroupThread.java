@@ -34,6 +34,7 @@ final class GroupThread {
     private final MemberMemory memberMemory;
     private final RegexMatcher regexMatcher;
     private long nextRefusalLogMs;
+    private long nextErrorLogMs;
     private final Set<Shard> shards = new LinkedHashSet<>();
     private @Nullable KafkaShardFactory factory;
     private @Nullable TopicCatalog topics;
@@ -134,6 +135,14 @@ final class GroupThread {
             LOG.warn("Refusing a request with {}: {}", error, message);
         }
         return error.exception(message);
+    }
+
+    void recordUnexpectedError(RuntimeException exception) {
+        metrics.unexpectedErrors().increment();
+        if (loop.getMonotonicMs() >= nextErrorLogMs) {
+            nextErrorLogMs = loop.getMonotonicMs() + REFUSAL_LOG_INTERVAL_MS;
+            LOG.error("A group operation failed unexpectedly", exception);
+        }
     }
 
     void addShard(Shard shard) {

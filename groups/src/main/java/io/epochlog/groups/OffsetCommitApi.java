@@ -22,6 +22,7 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.jspecify.annotations.Nullable;
 
 /** Serves OffsetCommit and OffsetDelete. Called on the state thread; the static methods run on the group thread. */
@@ -59,6 +60,9 @@ final class OffsetCommitApi {
     /**
      * R12: stores every offset with its topic ID, also for versions that send names. The retention time of versions 2 to 4
      * is ignored, since offsets never expire.
+     *
+     * <p>One invalid partition refuses the whole commit. An absent topic does not, since consumers keep committing a deleted
+     * topic until they have rebalanced, and would lose their progress in the others.
      */
     private static OffsetCommitResponseData runCommit(
             Shard shard, RequestContext context, OffsetCommitRequestData request) {
@@ -69,30 +73,55 @@ final class OffsetCommitApi {
                 .setGenerationIdOrMemberEpoch(request.generationIdOrMemberEpoch());
         boolean usesTopicIds = context.apiVersion() >= FIRST_TOPIC_ID_VERSION;
         OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(usesTopicIds);
+        Errors error = Errors.NONE;
         for (OffsetCommitRequestTopic requested : request.topics()) {
             TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
-            Errors error = topic == null && usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-            List<OffsetCommitRequestPartition> validPartitions = new ArrayList<>();
-            for (OffsetCommitRequestPartition partition : requested.partitions()) {
-                if (hasPartition(topic, partition.partitionIndex())) {
-                    validPartitions.add(partition);
-                } else {
-                    response.addPartition(requested.topicId(), requested.name(), partition.partitionIndex(), error);
-                }
-            }
-            if (topic != null && !validPartitions.isEmpty()) {
+            if (topic == null) {
+                Errors topicError = usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+                requested
+                        .partitions()
+                        .forEach(partition -> response.addPartition(
+                                requested.topicId(), requested.name(), partition.partitionIndex(), topicError));
+            } else if (!requested.partitions().isEmpty()) {
+                error = error == Errors.NONE ? findCommitError(shard, topic, requested.partitions()) : error;
                 validRequest
                         .topics()
                         .add(new OffsetCommitRequestTopic()
                                 .setTopicId(topic.id())
                                 .setName(topic.name())
-                                .setPartitions(validPartitions));
+                                .setPartitions(requested.partitions()));
             }
         }
         if (!validRequest.topics().isEmpty()) {
-            response.merge(storeOffsets(shard, context, validRequest));
+            response.merge(
+                    error == Errors.NONE
+                            ? storeOffsets(shard, context, validRequest)
+                            : OffsetCommitRequest.getErrorResponse(validRequest, error));
         }
         return response.build().data();
+    }
+
+    /** Returns the error of the first invalid partition, or NONE. */
+    private static Errors findCommitError(
+            Shard shard, TopicMetadata topic, List<OffsetCommitRequestPartition> partitions) {
+        int firstEpoch = shard.getTopics().getFirstEpoch(topic);
+        for (OffsetCommitRequestPartition partition : partitions) {
+            int epoch = partition.committedLeaderEpoch();
+            // R12: the position is in a deleted topic of this name. Clients keep such an epoch when they truncate to
+            // offset 0, which skips no record.
+            if (epoch >= 0 && epoch < firstEpoch && partition.committedOffset() > 0) {
+                return Errors.OFFSET_OUT_OF_RANGE;
+            }
+            if (!hasPartition(topic, partition.partitionIndex())) {
+                return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            }
+            if (partition.committedMetadata() != null
+                    && partition.committedMetadata().length()
+                            > GroupCoordinatorConfig.OFFSET_METADATA_MAX_SIZE_DEFAULT) {
+                return Errors.OFFSET_METADATA_TOO_LARGE;
+            }
+        }
+        return Errors.NONE;
     }
 
     /** Kafka checks the member and builds the records, which go to the offset store instead of its state machine. */

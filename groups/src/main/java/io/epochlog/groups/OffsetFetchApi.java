@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -24,6 +23,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 
 /** Serves OffsetFetch. Confined to the state thread; the static methods run on the group thread. */
 final class OffsetFetchApi {
@@ -101,6 +101,9 @@ final class OffsetFetchApi {
     private static OffsetFetchResponseGroup readOffsets(Shard shard, short version, OffsetFetchRequestGroup request) {
         shard.updateGroup(request.groupId(), machine -> {
             Group group = machine.findGroup();
+            if (group instanceof ConsumerGroup && request.memberId() == null && request.memberEpoch() >= 0) {
+                throw Errors.UNKNOWN_MEMBER_ID.exception();
+            }
             if (group != null) {
                 group.validateOffsetFetch(request.memberId(), request.memberEpoch(), Shard.LATEST_STATE);
             }
@@ -119,7 +122,7 @@ final class OffsetFetchApi {
                 }
             }
         } else {
-            Map<Uuid, Set<Integer>> answeredIndexes = new HashMap<>();
+            Map<String, Set<Integer>> answeredIndexes = new HashMap<>();
             request.topics()
                     .forEach(topic -> response.topics()
                             .add(readTopic(shard, version, request.groupId(), topic, answeredIndexes)));
@@ -129,27 +132,31 @@ final class OffsetFetchApi {
 
     /**
      * R12: omits the offsets of an earlier topic with the same name. A partition that the request repeats is answered once,
-     * since its metadata can be a thousand times larger than its index.
+     * since its metadata can be a thousand times larger than its index. That also holds for an absent topic, which a client
+     * must not be able to tell from a denied one.
      */
     private static OffsetFetchResponseTopics readTopic(
             Shard shard,
             short version,
             String groupId,
             OffsetFetchRequestTopics requested,
-            Map<Uuid, Set<Integer>> answeredIndexes) {
+            Map<String, Set<Integer>> answeredIndexes) {
+        String topicKey = version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION
+                ? requested.topicId().toString()
+                : requested.name();
+        List<Integer> indexes = requested.partitionIndexes().stream()
+                .filter(answeredIndexes.computeIfAbsent(topicKey, _ -> new HashSet<>())::add)
+                .toList();
         TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
         if (topic == null) {
             Errors error = version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION ? Errors.UNKNOWN_TOPIC_ID : Errors.NONE;
             return new OffsetFetchResponseTopics()
                     .setTopicId(requested.topicId())
                     .setName(requested.name())
-                    .setPartitions(requested.partitionIndexes().stream()
+                    .setPartitions(indexes.stream()
                             .map(index -> describeAbsentOffset(index).setErrorCode(error.code()))
                             .toList());
         }
-        List<Integer> indexes = requested.partitionIndexes().stream()
-                .filter(answeredIndexes.computeIfAbsent(topic.id(), _ -> new HashSet<>())::add)
-                .toList();
         TopicOffsets stored = shard.getOffsets().findTopic(groupId, topic.name());
         Map<Integer, CommittedOffset> offsets =
                 stored != null && stored.getTopicId().equals(topic.id()) ? stored.findOffsets(indexes) : Map.of();

@@ -51,6 +51,7 @@ final class ProtocolUpgrade {
         try {
             correctAssignments();
             T response = join.get();
+            machine.recordUpgrade();
             if (machine.findGroup() instanceof ConsumerGroup upgraded
                     && upgraded.groupEpoch() == group.generationId()
                     && (corrected || hasUnownedPartition(upgraded))) {

@@ -23,8 +23,6 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The groups of one offsets partition, from one load until the next failure. Confined to the group thread.
@@ -36,7 +34,6 @@ final class Shard {
     /** The offset argument with which Kafka's read methods return the latest state. */
     static final long LATEST_STATE = SnapshotRegistry.LATEST_EPOCH;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long EXPIRY_INTERVAL_MS = 600_000;
 
     private final GroupThread thread;
@@ -192,8 +189,7 @@ final class Shard {
     }
 
     void reportUnexpectedError(RuntimeException exception) {
-        thread.getMetrics().unexpectedErrors().increment();
-        LOG.error("A group operation failed unexpectedly", exception);
+        thread.recordUnexpectedError(exception);
     }
 
     private ListedGroup summarizeGroup(String groupId) {

@@ -82,6 +82,11 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return topicMetadata(topicName).map(TopicMetadata::partitionCount).orElse(0);
     }
 
+    /** Returns the {@link Topic#firstEpoch} of a topic of this catalog. */
+    int getFirstEpoch(TopicMetadata topic) {
+        return Objects.requireNonNull(image.findTopic(toUuid(topic.id()))).firstEpoch();
+    }
+
     int getFeatureVersion() {
         return image.getFeatureVersion();
     }

@@ -39,6 +39,7 @@ final class ClassicMember {
     List<String> topicNames = List.of("events");
 
     List<String> protocolNames = List.of("range");
+    String syncProtocolName = "range";
     List<TopicPartition> ownedPartitions = List.of();
     /** As the leader, maps a member ID to its partitions of {@code events}. */
     Function<String, List<Integer>> assignor;
@@ -83,7 +84,7 @@ final class ClassicMember {
                 .setGroupInstanceId(instanceId)
                 .setGenerationId(generationId)
                 .setProtocolType("consumer")
-                .setProtocolName("range");
+                .setProtocolName(syncProtocolName);
         for (JoinGroupResponseMember member : join.members()) {
             List<TopicPartition> partitions = assignor != null
                     ? assignor.apply(member.memberId()).stream()

@@ -3,12 +3,13 @@ package io.epochlog.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.TopicConfig;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -19,11 +20,14 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommittedOffsetsTest {
@@ -145,27 +149,86 @@ class CommittedOffsetsTest {
         assertThat(client.fetchOffsets(0)).containsExactly(-1L);
     }
 
-    @Test
-    void refusesOnlyTheInvalidPartitionsOfCommit() {
-        OffsetCommitRequestData request = client.createCommit(9, -1, 0, 1, 4);
-        request.topics().getFirst().partitions().get(2).setCommittedMetadata("x".repeat(5_000));
+    @ParameterizedTest
+    @CsvSource({
+        "-1, 0, UNKNOWN_TOPIC_OR_PARTITION",
+        "4, 0, UNKNOWN_TOPIC_OR_PARTITION",
+        "1, 4097, OFFSET_METADATA_TOO_LARGE"
+    })
+    void refusesWholeCommitWithOneInvalidPartition(int partitionIndex, int metadataLength, Errors expectedError) {
+        client.commitOffset(5, 0);
+        OffsetCommitRequestData request = client.createCommit(9, 0, partitionIndex);
+        request.topics().getFirst().partitions().getLast().setCommittedMetadata("x".repeat(metadataLength));
+
         OffsetCommitResponseData response = fixture.call(request, 8);
-        Map<Integer, Errors> errors = new HashMap<>();
-        response.topics()
-                .getFirst()
-                .partitions()
-                .forEach(partition -> errors.put(partition.partitionIndex(), Errors.forCode(partition.errorCode())));
-        assertThat(errors)
-                .isEqualTo(Map.of(
-                        -1,
-                        Errors.UNKNOWN_TOPIC_OR_PARTITION,
-                        0,
-                        Errors.NONE,
-                        1,
-                        Errors.OFFSET_METADATA_TOO_LARGE,
-                        4,
-                        Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        assertThat(response.topics().getFirst().partitions())
+                .extracting(partition -> Map.entry(partition.partitionIndex(), Errors.forCode(partition.errorCode())))
+                .containsExactly(Map.entry(0, expectedError), Map.entry(partitionIndex, expectedError));
+        assertThat(client.fetchOffsets()).containsExactly(5L);
+    }
+
+    @Test
+    void storesOffsetsBesideThoseOfAbsentTopic() {
+        OffsetCommitRequestData request = client.createCommit(9, 0);
+        request.setTopics(List.of(
+                request.topics().getFirst(),
+                request.topics().getFirst().duplicate().setName("deleted")));
+
+        OffsetCommitResponseData response = fixture.call(request, 8);
+        assertThat(response.topics())
+                .extracting(topic -> Map.entry(
+                        topic.name(),
+                        Errors.forCode(topic.partitions().getFirst().errorCode())))
+                .containsExactlyInAnyOrder(
+                        Map.entry("events", Errors.NONE), Map.entry("deleted", Errors.UNKNOWN_TOPIC_OR_PARTITION));
         assertThat(client.fetchOffsets()).containsExactly(9L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "6, 100, 7, OFFSET_OUT_OF_RANGE",
+        "10, 100, 7, OFFSET_OUT_OF_RANGE",
+        "10, 100, 0, OFFSET_OUT_OF_RANGE",
+        "10, 100, 8, NONE",
+        "10, 100, -1, NONE",
+        "10, 0, 7, NONE"
+    })
+    void refusesPositionInDeletedTopicOfSameName(int version, long offset, int leaderEpoch, Errors expectedError) {
+        fixture.deleteTopic("events");
+        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(new UUID(5, 5), "events", TopicConfig.DEFAULTS, 8)));
+        fixture.applyRecords(CoordinatorFixture.describeTopic(new UUID(5, 5), "events", 4));
+        OffsetCommitRequestData request = client.createCommit(offset, 0);
+        request.topics()
+                .getFirst()
+                .setTopicId(new Uuid(5, 5))
+                .partitions()
+                .getFirst()
+                .setCommittedLeaderEpoch(leaderEpoch);
+
+        assertThat(fixture.awaitResponse(client.sendCommit(request, version))).isEqualTo(expectedError);
+        assertThat(client.fetchOffsets(0)).containsExactly(expectedError == Errors.NONE ? offset : -1);
+    }
+
+    @Test
+    void refusesFetchWithMemberEpochButNoMemberId() {
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "member"));
+        OffsetFetchRequestData request = new OffsetFetchRequestData()
+                .setGroups(List.of(new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                        .setGroupId("billing")
+                        .setMemberEpoch(0)));
+
+        OffsetFetchResponseData response = fixture.call(request, 9);
+        assertThat(response.groups().getFirst().errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+        assertThat(fixture.getCount("group_unexpected_errors_total")).isZero();
+    }
+
+    /** Authorization replaces the entries' contents, so their number must not reveal whether the topic exists. */
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "absent"})
+    void answersRepeatedPartitionOnce(String topicName) {
+        OffsetFetchResponseGroup response =
+                new OffsetClient(fixture, "billing", topicName, Uuid.ZERO_UUID).fetchGroup(9, 0, 0);
+        assertThat(response.topics().getFirst().partitions()).hasSize(1);
     }
 
     @Test

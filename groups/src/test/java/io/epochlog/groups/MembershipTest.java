@@ -146,6 +146,20 @@ class MembershipTest {
     }
 
     @Test
+    void dropsAssignorAndRackOfReplacedStaticMember() {
+        ConsumerGroupHeartbeatRequestData join =
+                CoordinatorFixture.createJoin("billing", "original").setInstanceId("host-1");
+        fixture.callHeartbeat(join.duplicate().setServerAssignor("range").setRackId("rack-1"));
+        fixture.callHeartbeat(join.duplicate().setMemberEpoch(-2));
+        fixture.callHeartbeat(join.setMemberId("successor"));
+
+        ConsumerGroupDescribeResponseData response =
+                fixture.call(new ConsumerGroupDescribeRequestData().setGroupIds(List.of("billing")), 1);
+        assertThat(response.groups().getFirst().assignorName()).isEqualTo(ColocatedAssignor.NAME);
+        assertThat(response.groups().getFirst().members().getFirst().rackId()).isNull();
+    }
+
+    @Test
     void createsNoGroupForRefusedRequest() {
         OffsetClient client = new OffsetClient(fixture, "committing", "events", topicId);
         OffsetCommitRequestData commit = client.createCommit(1, 0);

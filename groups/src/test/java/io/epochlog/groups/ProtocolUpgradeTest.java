@@ -6,8 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
@@ -119,6 +123,48 @@ class ProtocolUpgradeTest {
 
         assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin(ClassicMember.GROUP_ID, "new")))
                 .isEqualTo(expectedError);
+    }
+
+    @Test
+    void migratesCooperativeStickyMemberWithUserDataOfItsPredecessor() {
+        first.syncProtocolName = "cooperative-sticky";
+        first.protocolNames = List.of(first.syncProtocolName);
+        first.assignmentUserData = Utils.utf8("predecessor");
+        formGroup(_ -> List.of(0), first);
+
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin(ClassicMember.GROUP_ID, "new")))
+                .isEqualTo(Errors.NONE);
+    }
+
+    /** An admin client sends DescribeGroups after ConsumerGroupDescribe has found a classic group. */
+    @Test
+    void answersDescribeGroupsThatMigrationOvertakes() {
+        formGroup(_ -> List.of(0), first);
+        fixture.callHeartbeat(CoordinatorFixture.createJoin(ClassicMember.GROUP_ID, "new"));
+
+        DescribeGroupsResponseData response =
+                fixture.call(new DescribeGroupsRequestData().setGroups(List.of(first.groupId)), 6);
+        assertThat(response.groups().getFirst().errorCode()).isZero();
+        assertThat(response.groups().getFirst().members())
+                .extracting(member -> member.memberId())
+                .containsExactlyInAnyOrder(first.memberId, "new");
+    }
+
+    @Test
+    void acceptsCommitWithMemberEpochOnlyUntilMigrationToClassicEnds() {
+        formGroup(_ -> List.of(0, 1, 2, 3, 4, 5), first);
+        SimulatedGroup.Member consumer = consumers.addMember(TOPICS);
+        fixture.simulation.runForMs(1_000);
+        consumer.leaveGroup(-1);
+        OffsetClient client = new OffsetClient(fixture, first.groupId, "events", Uuid.ZERO_UUID);
+        OffsetCommitRequestData commit =
+                client.createCommit(1, 0).setMemberId(first.memberId).setGenerationIdOrMemberEpoch(first.generationId);
+
+        assertThat(fixture.awaitResponse(client.sendCommit(commit, 9))).isEqualTo(Errors.NONE);
+        fixture.awaitResponse(first.joinAndSync());
+        var _ = second.sendJoin();
+        fixture.simulation.runForMs(100);
+        assertThat(fixture.awaitResponse(client.sendCommit(commit, 9))).isEqualTo(Errors.ILLEGAL_GENERATION);
     }
 
     @Test

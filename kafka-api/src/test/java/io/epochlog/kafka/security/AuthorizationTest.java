@@ -32,6 +32,9 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -244,6 +247,27 @@ class AuthorizationTest {
         assertThat(alice.receiveResponse(ApiMessage.class).toString())
                 .contains(NAME)
                 .doesNotContain("secret");
+    }
+
+    @Test
+    void deniesWholeCommitWithOneDeniedTopic() {
+        addAcl(createAcl(ResourceType.GROUP, "own", AclOperation.READ));
+        addAcl(createAcl(ResourceType.TOPIC, NAME, AclOperation.READ));
+        alice.sendRequest(
+                new OffsetCommitRequestData()
+                        .setGroupId("own")
+                        .setTopics(Stream.of(NAME, "secret")
+                                .map(name -> new OffsetCommitRequestTopic()
+                                        .setName(name)
+                                        .setPartitions(List.of(new OffsetCommitRequestPartition())))
+                                .toList()),
+                9);
+        cluster.simulation.runForMs(50);
+
+        assertThat(cluster.groupRequests).isEmpty();
+        assertThat(alice.receiveResponse(ApiMessage.class).toString())
+                .matches(AUTHORIZATION_ERROR)
+                .doesNotContain("errorCode=0");
     }
 
     @Test
