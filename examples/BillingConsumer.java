@@ -6,6 +6,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
@@ -39,25 +41,30 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
     private final Admin admin;
     private final Connection database;
     private final String topic;
-    private String topicId = "";
+    private final String topicId;
     /** What this process expects in the table {@code positions}, by partition. */
     private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
 
-    private BillingConsumer(KafkaConsumer<String, String> consumer, Admin admin, Connection database, String topic) {
+    private BillingConsumer(
+            KafkaConsumer<String, String> consumer, Admin admin, Connection database, String topic, String topicId) {
         this.consumer = consumer;
         this.admin = admin;
         this.database = database;
         this.topic = topic;
+        this.topicId = topicId;
     }
 
-    public static void main(String[] arguments) throws IOException, SQLException {
+    public static void main(String[] arguments) throws IOException, SQLException, InterruptedException {
         Properties settings = new Properties();
         try (var reader = Files.newBufferedReader(
                 Path.of(System.getProperty("client.settings", "config/clients/java.properties")))) {
             settings.load(reader);
         }
+        settings.put("bootstrap.servers", arguments[0]);
+        Properties adminSettings = new Properties();
+        adminSettings.putAll(settings);
+        adminSettings.put("request.timeout.ms", 2_000);
         settings.putAll(Map.of(
-                "bootstrap.servers", arguments[0],
                 "group.id", "billing",
                 "enable.auto.commit", false,
                 // With any other value, the client handles a divergence by itself and does not report it.
@@ -66,33 +73,62 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
                 "group.protocol", "classic",
                 "session.timeout.ms", 6_000,
                 "heartbeat.interval.ms", 1_000));
-        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
-                Admin admin = Admin.create(Map.of("bootstrap.servers", arguments[0], "request.timeout.ms", 2_000));
+        try (Admin admin = Admin.create(adminSettings);
                 Connection database = DriverManager.getConnection(arguments[2])) {
-            database.setAutoCommit(false);
-            new BillingConsumer(consumer, admin, database, arguments[1]).consumeTopic();
+            prepareDatabase(database);
+            while (true) {
+                // Each topic ID needs a new consumer, because seek does not discard records fetched at that offset.
+                String topicId = waitForTopicId(admin, arguments[1]);
+                try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+                    new BillingConsumer(consumer, admin, database, arguments[1], topicId).consumeTopic();
+                }
+            }
         }
     }
 
-    private void consumeTopic() throws SQLException {
-        executeUpdate("CREATE TABLE IF NOT EXISTS positions (topic_id TEXT, partition_index INT, next_offset BIGINT,"
-                + " leader_epoch INT, PRIMARY KEY (topic_id, partition_index))");
-        executeUpdate("CREATE TABLE IF NOT EXISTS charges (topic_id TEXT, partition_index INT, record_offset BIGINT,"
-                + " leader_epoch INT, account TEXT, cents BIGINT, diverged BOOLEAN)");
-        database.commit();
+    private static void prepareDatabase(Connection database) throws SQLException {
+        try (Statement statement = database.createStatement()) {
+            if (database.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
+                // Releases a paused member's row locks before another member takes over its partitions.
+                statement.execute("SET idle_in_transaction_session_timeout = '5s'");
+            }
+            statement.execute("CREATE TABLE IF NOT EXISTS positions (topic_id TEXT, partition_index INT,"
+                    + " next_offset BIGINT, leader_epoch INT, PRIMARY KEY (topic_id, partition_index))");
+            statement.execute("CREATE TABLE IF NOT EXISTS charges (topic_id TEXT, partition_index INT,"
+                    + " record_offset BIGINT, leader_epoch INT, account TEXT, cents BIGINT, diverged BOOLEAN)");
+        }
+        database.setAutoCommit(false);
+    }
+
+    private static String waitForTopicId(Admin admin, String topic) throws InterruptedException {
+        while (true) {
+            try {
+                return admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId().toString();
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+                    throw new IllegalStateException("cannot read the ID of topic=" + topic, e);
+                }
+                System.out.println("waiting for the creation of topic=" + topic);
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+        }
+    }
+
+    /** Returns once the topic's name has another ID. */
+    private void consumeTopic() throws SQLException, InterruptedException {
         consumer.subscribe(List.of(topic), this);
         while (true) {
             try {
                 ConsumerRecords<String, String> records = consumer.poll(Duration.ofSeconds(1));
-                if (hasNewEpoch(records) && switchToRecreatedTopic()) {
-                    continue;
+                if (hasNewEpoch(records) && isTopicRecreated()) {
+                    return;
                 }
                 for (TopicPartition partition : records.partitions()) {
                     storeCharges(partition, records.records(partition));
                 }
             } catch (LogTruncationException truncation) {
-                if (switchToRecreatedTopic()) {
-                    continue;
+                if (isTopicRecreated()) {
+                    return;
                 }
                 if (!truncation.divergentOffsets().keySet().containsAll(truncation.partitions())) {
                     throw truncation;
@@ -106,9 +142,7 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        if (!partitions.isEmpty() && !switchToRecreatedTopic()) {
-            seekToStoredPositions(partitions);
-        }
+        seekToStoredPositions(partitions);
     }
 
     /** A recreated topic's epochs are above all those of its predecessor, so its first record has a new epoch. */
@@ -120,19 +154,8 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
                         .equals(positions.get(partition).leaderEpoch()));
     }
 
-    /** If the topic has a new ID, moves every partition to its position in that topic and returns true. */
-    private boolean switchToRecreatedTopic() {
-        String previousId = topicId;
-        try {
-            topicId = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId().toString();
-        } catch (ExecutionException | InterruptedException e) {
-            throw new IllegalStateException("cannot read the ID of topic=" + topic, e);
-        }
-        if (topicId.equals(previousId)) {
-            return false;
-        }
-        seekToStoredPositions(consumer.assignment());
-        return true;
+    private boolean isTopicRecreated() throws InterruptedException {
+        return !waitForTopicId(admin, topic).equals(topicId);
     }
 
     /** Seeking with the epoch makes the client validate the position with the leader before it fetches. */
