@@ -37,6 +37,7 @@ final class Leader implements Role, PartitionLeader {
     private final ReplicationContext context;
     private final PartitionLog log;
     private final int epoch;
+    private final long epochStartOffset;
     private final InSyncSet isr;
     private final AppendQueue appends;
     private final Set<LeaderListener> listeners = new ObjectLinkedOpenHashSet<>(4);
@@ -67,6 +68,7 @@ final class Leader implements Role, PartitionLeader {
         this.log = log;
         context = leaderSet.getContext();
         epoch = state.epoch();
+        epochStartOffset = log.getLogEndOffset();
         isr = new InSyncSet(context, log, state);
         appends = new AppendQueue(leaderSet, this);
         logStartBarrier = log.getLogEndOffset();
@@ -103,6 +105,11 @@ final class Leader implements Role, PartitionLeader {
     @Override
     public boolean isEpochCommitted() {
         return epochCommitted;
+    }
+
+    @Override
+    public boolean isHighWatermarkCurrent() {
+        return log.getHighWatermark() >= epochStartOffset;
     }
 
     @Override
@@ -174,15 +181,17 @@ final class Leader implements Role, PartitionLeader {
             // cannot help.
             confirmLeadership(
                     isCurrent -> callback.accept(isCurrent ? new LogPosition(epoch, getEarliestOffset()) : null));
+        } else if (epochCommitted) {
+            lookUpDivergence(consumerEpoch, callback);
         } else {
-            new DivergenceLookup(
-                            context,
-                            log,
-                            divergence -> callback.accept(
-                                    divergence == null || !isServing()
-                                            ? null
-                                            : adaptDivergence(divergence, consumerEpoch)))
-                    .startForConsumer(consumerEpoch);
+            // R10: until the epoch's start is committed, a later leader can commit more of an earlier epoch.
+            confirmLeadership(isCurrent -> {
+                if (isCurrent) {
+                    lookUpDivergence(consumerEpoch, callback);
+                } else {
+                    callback.accept(null);
+                }
+            });
         }
     }
 
@@ -412,6 +421,15 @@ final class Leader implements Role, PartitionLeader {
         reviewConfirmation();
         appends.failOverdue();
         setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled()));
+    }
+
+    private void lookUpDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {
+        new DivergenceLookup(
+                        context,
+                        log,
+                        divergence -> callback.accept(
+                                divergence == null || !isServing() ? null : adaptDivergence(divergence, consumerEpoch)))
+                .startForConsumer(consumerEpoch);
     }
 
     /** Stock clients skip to the log end on epoch -1, so "nothing in common" is reported as an empty first epoch. */

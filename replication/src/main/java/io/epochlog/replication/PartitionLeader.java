@@ -34,6 +34,9 @@ public interface PartitionLeader {
     /** Returns whether the epoch's start entry is committed; until then the high watermark can be stale (H23). */
     boolean isEpochCommitted();
 
+    /** Returns whether the high watermark is at least that of every earlier leader. Only then may a client see it. */
+    boolean isHighWatermarkCurrent();
+
     /** Returns whether a batch that is appended now would commit without a change of the ISR. */
     boolean canCommit();
 

@@ -5,6 +5,7 @@ import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.FetchResult;
 import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.common.CompletionBarrier;
+import io.epochlog.kafka.common.EpochCommitWaiter;
 import io.epochlog.kafka.common.LegacyErrors;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.DivergedPositions;
@@ -189,6 +190,10 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         if (checkedLeader == null) {
             return;
         }
+        if (!checkedLeader.isHighWatermarkCurrent()) {
+            awaitHighWatermark(checkedLeader, barrier, divergedPositions);
+            return;
+        }
         gaps = checkedLeader.getGaps();
         if (lastFetchedEpoch < 0) {
             withholdIfDiverged(checkedLeader, divergedPositions);
@@ -286,6 +291,20 @@ final class FetchCursor extends FetchResult implements LeaderListener {
 
     private @Nullable Topic findTopic() {
         return topicKey.findTopic(context.getImage());
+    }
+
+    /** Every result without an error states the high watermark, and clients take a stale one for the log's end. */
+    private void awaitHighWatermark(
+            PartitionLeader checkedLeader, CompletionBarrier barrier, DivergedPositions divergedPositions) {
+        barrier.addPart();
+        EpochCommitWaiter.awaitEpochCommit(context.getLoop(), checkedLeader, () -> {
+            if (checkedLeader.isServing() && !checkedLeader.isHighWatermarkCurrent()) {
+                setError(Errors.OFFSET_NOT_AVAILABLE);
+            } else {
+                checkPosition(barrier, divergedPositions);
+            }
+            barrier.completePart();
+        });
     }
 
     /** A client that names no leader epoch never validates its position, so it has nothing to wait for. */

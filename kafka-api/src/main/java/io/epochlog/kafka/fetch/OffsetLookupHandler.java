@@ -174,7 +174,7 @@ public final class OffsetLookupHandler {
                 // A new leader finishes removing deleted records when it commits its epoch.
                 confirmHighWatermark(leader, onError, answer);
             } else {
-                answer.run();
+                confirmLeadership(leader, onError, answer);
             }
         } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
             confirmHighWatermark(
@@ -198,13 +198,17 @@ public final class OffsetLookupHandler {
                 onError.accept(leader.isServing() ? Errors.OFFSET_NOT_AVAILABLE : Errors.NOT_LEADER_OR_FOLLOWER);
                 return;
             }
-            leader.confirmLeadership(confirmed -> {
-                if (confirmed && leader.isServing()) {
-                    task.run();
-                } else {
-                    onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
-                }
-            });
+            confirmLeadership(leader, onError, task);
+        });
+    }
+
+    private static void confirmLeadership(PartitionLeader leader, Consumer<Errors> onError, Runnable task) {
+        leader.confirmLeadership(confirmed -> {
+            if (confirmed && leader.isServing()) {
+                task.run();
+            } else {
+                onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+            }
         });
     }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
 /** H23 to H25. */
@@ -28,7 +29,7 @@ final class ConsumerHazardsTest {
         scenario.electLeader(2, B, A);
         KafkaTestClient client = scenario.connectClient(B);
 
-        assertThat(client.fetchRecords(9, -1)).isEqualTo("offsets=[]");
+        assertThat(client.fetchRecords(9, -1)).isEqualTo("OFFSET_NOT_AVAILABLE");
         assertThat(client.listLatestOffset()).isEqualTo("OFFSET_NOT_AVAILABLE");
         assertThat(scenario.getHighWatermark(B)).isEqualTo(6);
 
@@ -109,5 +110,49 @@ final class ConsumerHazardsTest {
             scenario.runForMs(5);
         }
         assertThat(results.stream().distinct()).containsExactly("COORDINATOR_LOAD_IN_PROGRESS", "offset=200");
+    }
+
+    @Test
+    void fetchNeverStatesAStaleHighWatermark() {
+        ScriptedScenario scenario = startUncommittedEpoch(9);
+        KafkaTestClient client = scenario.connectClient(B);
+        assertThat(List.of(client.fetchRecords(8, -1), client.fetchRecords(9, 1)))
+                .containsOnly("OFFSET_NOT_AVAILABLE");
+
+        scenario.simulation.scheduleMs(20, scenario.getProxy(A)::releaseResponses);
+        assertThat(client.fetchRecords(8, -1)).isEqualTo("offsets=[8, 9]");
+    }
+
+    @Test
+    void fullyCommittedLogIsReadableBeforeItsEpochCommits() {
+        assertThat(startUncommittedEpoch(10).connectClient(B).fetchRecords(8, 1))
+                .isEqualTo("offsets=[8, 9]");
+    }
+
+    @Test
+    void deposedLeaderOfAnUncommittedEpochReportsNoDivergence() {
+        ScriptedScenario scenario = new ScriptedScenario();
+        scenario.startBroker(A, "1:[0,20)", 10);
+        scenario.startBroker(B, "1:[0,10)", 10);
+        scenario.startBroker(C, "1:[0,20)", 10);
+        List.of(A, C).forEach(peerId -> scenario.simulation.getNetwork().partition(B, peerId));
+        scenario.electLeader(2, B, A, C);
+        scenario.controller.holdMetadata(B);
+        scenario.electLeader(3, C, A);
+        scenario.waitUntil(() -> scenario.getHighWatermark(C) == 20);
+
+        KafkaTestClient client = scenario.connectClient(B);
+        assertThat(client.findEpochEnd(1)).isEqualTo("OFFSET_NOT_AVAILABLE");
+        assertThat(client.fetchRecords(20, 1)).isEqualTo("OFFSET_NOT_AVAILABLE");
+        assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+    }
+
+    private static ScriptedScenario startUncommittedEpoch(long highWatermark) {
+        ScriptedScenario scenario = new ScriptedScenario();
+        scenario.startBroker(A, "1:[0,10)", highWatermark);
+        scenario.startBroker(B, "1:[0,10)", highWatermark);
+        scenario.getProxy(A).holdRecords(B);
+        scenario.electLeader(2, B, A);
+        return scenario;
     }
 }

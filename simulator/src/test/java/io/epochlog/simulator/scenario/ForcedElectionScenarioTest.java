@@ -148,7 +148,7 @@ final class ForcedElectionScenarioTest {
         scenario.simulation.getNetwork().unblockAllLinks();
 
         scenario.forceElection(3, B, C);
-        assertThat(scenario.connectClient(B).fetchRecords(4, -1)).isEqualTo("offsets=[]");
+        assertThat(scenario.connectClient(B).fetchRecords(4, -1)).isEqualTo("OFFSET_NOT_AVAILABLE");
         scenario.recoverBrokers(A, C);
 
         assertThat(scenario.connectClient(B).fetchRecords(0, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");

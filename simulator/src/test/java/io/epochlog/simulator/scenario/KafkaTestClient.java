@@ -171,14 +171,17 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     String listLatestOffset() {
-        var latest =
-                new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        return listOffset(ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    String listOffset(long timestamp) {
+        var lookup = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(timestamp);
         sendRequest(
                 new ListOffsetsRequestData()
                         .setReplicaId(-1)
                         .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
                                 .setName(Scenario.TOPIC_NAME)
-                                .setPartitions(List.of(latest)))),
+                                .setPartitions(List.of(lookup)))),
                 7);
         return receiveResult(ListOffsetsResponseData.class, response -> {
             var partition = response.topics().getFirst().partitions().getFirst();
