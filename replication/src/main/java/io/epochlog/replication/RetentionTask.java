@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.storage.GapBatches;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,13 +62,23 @@ final class RetentionTask {
                 TopicConfig config = leader.getConfig();
                 long retentionMs = nowMs.isPresent() ? config.getRetentionMs() : -1;
                 long offset =
-                        leader.getLog().findRetentionOffset(nowMs.orElse(0), retentionMs, config.getRetentionBytes());
+                        leader.getLog().findRetentionOffset(nowMs.orElse(0), retentionMs, computeRetainedBytes(leader));
                 if (offset > leader.getLog().getLogStartOffset()) {
                     expiries.add(new Expiry(leader, config, offset));
                 }
             }
         }
         return expiries;
+    }
+
+    /** Returns {@code retention.bytes} plus the size of the log's gap batches, which hold no records, or -1 for no limit. */
+    private static long computeRetainedBytes(Leader leader) {
+        long retentionBytes = leader.getConfig().getRetentionBytes();
+        long gapBytes = leader.getGaps().gaps().stream()
+                .filter(gap -> gap.startOffset() > leader.getLog().getLogStartOffset())
+                .mapToLong(gap -> GapBatches.computeSizeBytes(gap.endOffset() - gap.startOffset()))
+                .sum();
+        return retentionBytes < 0 ? -1 : Math.min(retentionBytes, Long.MAX_VALUE - gapBytes) + gapBytes;
     }
 
     /**

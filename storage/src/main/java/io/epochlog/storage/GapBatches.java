@@ -12,8 +12,7 @@ public final class GapBatches {
 
     /** Returns batches of {@code leaderEpoch} that span the offsets from {@code startOffset} to {@code endOffset}. */
     public static ByteBuffer createBatches(long startOffset, long endOffset, int leaderEpoch) {
-        ByteBuffer batches = ByteBuffer.allocate(
-                Math.toIntExact(Math.ceilDiv(endOffset - startOffset, Integer.MAX_VALUE) * BatchHeader.SIZE_BYTES));
+        ByteBuffer batches = ByteBuffer.allocate(computeSizeBytes(endOffset - startOffset));
         for (long offset = startOffset; offset < endOffset; offset += Integer.MAX_VALUE) {
             DefaultRecordBatch.writeEmptyHeader(
                     batches,
@@ -30,6 +29,11 @@ public final class GapBatches {
                     false);
         }
         return batches.flip();
+    }
+
+    /** Returns the size of the batches that span {@code offsetCount} offsets. */
+    public static int computeSizeBytes(long offsetCount) {
+        return Math.toIntExact(Math.ceilDiv(offsetCount, Integer.MAX_VALUE) * BatchHeader.SIZE_BYTES);
     }
 
     /** No producer can append a batch without records. */

@@ -160,11 +160,13 @@ final class LogState {
                 - findLastMark(mark -> mark.offset() <= logStartOffset).cumulativeBytes();
     }
 
-    /** R11: retention never passes the high watermark. It keeps at least {@code retentionBytes} unless they expired. */
+    /** R11: retention never passes the high watermark. It keeps at least {@code retentionBytes} of committed batches unless they expired. */
     long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
-        long endBytes = getEndBytes();
+        // Below the cached batches, the size up to the high watermark is only an estimate.
+        boolean sizeLimited = retentionBytes >= 0 && highWatermark >= batches.getBaseOffset(0);
+        long committedBytes = batches.getCumulativeBytes(batches.findIndex(highWatermark));
         RetentionMark limit = findLastMark(mark -> (retentionMs >= 0 && nowMs - mark.appendTimeMs() >= retentionMs)
-                || (retentionBytes >= 0 && endBytes - mark.cumulativeBytes() >= retentionBytes));
+                || (sizeLimited && committedBytes - mark.cumulativeBytes() >= retentionBytes));
         return Math.clamp(limit.offset(), logStartOffset, highWatermark);
     }
 

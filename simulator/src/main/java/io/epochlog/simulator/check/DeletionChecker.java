@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -83,6 +84,17 @@ public final class DeletionChecker {
         }
     }
 
+    /** Notes that a leader has committed its log up to the high watermark. */
+    void recordCommit(PartitionLog log) {
+        ObservedLog observed = getLog(log.getPartitionId());
+        for (EpochEntry entry : log.getEpochHistory().getEntries()) {
+            long endOffset = log.getEpochHistory()
+                    .findEpochEnd(entry.epoch(), log.getLogEndOffset())
+                    .offset();
+            observed.committedEndsByEpoch.merge(entry.epoch(), Math.min(endOffset, log.getHighWatermark()), Math::max);
+        }
+    }
+
     void checkLogStart(String source, PartitionLog log) {
         long startOffset = log.getLogStartOffset();
         ObservedLog observed = getLog(log.getPartitionId());
@@ -118,10 +130,10 @@ public final class DeletionChecker {
         if (config.getRetentionMs() >= 0 && (ageMs >= config.getRetentionMs() || brokerIdsWithWrongClock.size() > 1)) {
             return true;
         }
-        // A leader counts its uncommitted tail, so the tails of all epochs count here.
-        long laterBytes = observed.batchesByEpoch.values().stream()
-                .flatMap(batches -> batches.tailMap(batch.endOffset()).values().stream())
-                .filter(later -> later.appendTimeMs() <= timeMs)
+        long laterBytes = observed.committedEndsByEpoch.entrySet().stream()
+                .flatMap(end -> observed.getBatches(end.getKey()).tailMap(batch.endOffset()).values().stream()
+                        .filter(later -> later.endOffset() <= end.getValue()))
+                .filter(later -> later.hasRecords() && later.appendTimeMs() <= timeMs)
                 .mapToLong(Batch::sizeBytes)
                 .sum();
         return config.getRetentionBytes() >= 0 && laterBytes >= config.getRetentionBytes();
@@ -135,6 +147,7 @@ public final class DeletionChecker {
 
     private static final class ObservedLog {
         final Map<Integer, NavigableMap<Long, Batch>> batchesByEpoch = new HashMap<>();
+        final Map<Integer, Long> committedEndsByEpoch = new HashMap<>();
         long requestedOffset;
 
         /** Returns the batches of {@code epoch}, by base offset. */

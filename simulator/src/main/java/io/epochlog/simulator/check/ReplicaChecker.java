@@ -262,6 +262,7 @@ public final class ReplicaChecker {
                             "P1", name + " committed offset=" + highWatermark + " with durableOffsets=" + offsets);
                 }
                 committed.recordCommit(log.getEpochHistory(), highWatermark);
+                deletionChecker.recordCommit(log);
             }
         }
 

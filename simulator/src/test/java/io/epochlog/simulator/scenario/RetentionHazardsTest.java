@@ -137,6 +137,35 @@ final class RetentionHazardsTest {
         assertThat(listLogStarts(A, B, C)).containsOnly(10L);
     }
 
+    @Test
+    void sizeLimitIgnoresUncommittedBatches() {
+        setTopicSetting(A, "retention.bytes", 1_000);
+        scenario.commitRecords(A, 10);
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 100);
+        scenario.runForMs(1_400);
+
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(110);
+        assertThat(listLogStarts(A)).containsOnly(0L);
+    }
+
+    @Test
+    void sizeLimitIgnoresGapBatches() {
+        setTopicSetting(A, "retention.bytes", 1_000);
+        scenario.commitRecords(A, 10);
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 1);
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
+        scenario.commitRecords(C, 1);
+        scenario.runForMs(3_000);
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+
+        scenario.commitRecords(C, 3_000);
+        scenario.runForMs(3_000);
+        assertThat(listLogStarts(A, B, C)).allMatch(offset -> offset >= 10);
+    }
+
     private void assertExpiryAfterRetention(Integer... brokerIds) {
         scenario.runForMs(RETENTION_MS - 100);
         assertThat(listLogStarts(brokerIds)).containsOnly(0L);
@@ -145,8 +174,12 @@ final class RetentionHazardsTest {
     }
 
     private void setRetention(int brokerId, long retentionMs) {
+        setTopicSetting(brokerId, "retention.ms", retentionMs);
+    }
+
+    private void setTopicSetting(int brokerId, String key, long value) {
         ControllerRequest request = new ControllerRequest.AlterTopicSettings(
-                Scenario.TOPIC_ID, Map.of("retention.ms", String.valueOf(retentionMs)), List.of(), false);
+                Scenario.TOPIC_ID, Map.of(key, String.valueOf(value)), List.of(), false);
         assertThat(scenario.callController(brokerId, request)).isInstanceOf(ControllerReply.Success.class);
     }
 
