@@ -30,6 +30,7 @@ final class IncarnationCycle implements StorageListener {
         this.controller = controller;
         this.replicas = replicas;
         controller.setRecoveryListener(this::registerAgain);
+        replicas.getPlannedLosses().setRegistrationTask(this::registerAgain);
     }
 
     @Override
@@ -49,7 +50,7 @@ final class IncarnationCycle implements StorageListener {
         replicas.endIncarnation(() -> {
             registrationDue = false;
             DiskReport report = store.getDiskReport();
-            controller.register(report, () -> recordRegistration(report));
+            controller.register(replicas.getPlannedLosses().addToReport(report), () -> recordRegistration(report));
         });
     }
 

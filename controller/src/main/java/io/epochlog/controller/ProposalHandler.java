@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Decides the proposals of replicas. Confined to the state thread. */
 final class ProposalHandler {
     private static final int MAX_DEFERRED_STARTS = 5_000;
+    private static final int ABSENT_REPLICA_LINEAGE_FACTOR = 16;
 
     private final LeaderElections elections;
     private final RecoveryElections recoveries;
     private final FailureDetector detector;
     private final Reassignments reassignments;
     private final ControllerMetrics metrics;
+    private final HandOverBackoff handOverBackoff = new HandOverBackoff();
     private final IsrChangeLog isrChanges = new IsrChangeLog();
     private final int lineageEpochCount;
     private final Map<PartitionId, DeferredStart> deferredStarts = new LinkedHashMap<>();
@@ -80,7 +82,9 @@ final class ProposalHandler {
             case PartitionProposal.HandOver handOver -> {
                 if (fromLeader
                         && handOver.epoch() == partition.epoch()
+                        && !handOverBackoff.isDelayed(partitionId, detector.getObservedMs())
                         && handOverLeadership(batch, handOver, sender)) {
+                    handOverBackoff.recordHandOver(partitionId, partition.isr().size(), detector.getObservedMs());
                     detector.recordHandOver(sender);
                 }
             }
@@ -187,13 +191,23 @@ final class ProposalHandler {
         if (!isr.equals(partition.isr())) {
             batch.addCommitCallback(() -> isrChanges.recordChange(partition, isr));
         }
-        if (start != null
-                && batch.getImage().getFeatureVersion() >= FeatureVersion.V2
-                && batch.getState().getLineage(partitionId).isPruningDue(lineageEpochCount)) {
-            batch.addRecord(new ControllerRecord.PruneLineage(partitionId, lineageEpochCount));
+        if (start != null && batch.getImage().getFeatureVersion() >= FeatureVersion.V2) {
+            pruneLineage(batch, partitionId);
         }
         reassignments.reviewReassignment(batch, partitionId);
         elections.reconcilePartition(batch, partitionId);
+    }
+
+    /** An absent replica that is forced to lead needs the lineage back to its own last epoch, to keep what was committed. */
+    private void pruneLineage(WriteBatch batch, PartitionId partitionId) {
+        PartitionState partition = batch.getPartition(partitionId);
+        boolean allInSync =
+                partition.isr().stream().filter(batch.getImage()::isLive).count()
+                        == partition.replicas().size();
+        int keptCount = allInSync ? lineageEpochCount : ABSENT_REPLICA_LINEAGE_FACTOR * lineageEpochCount;
+        if (batch.getState().getLineage(partitionId).isPruningDue(keptCount)) {
+            batch.addRecord(new ControllerRecord.PruneLineage(partitionId, keptCount));
+        }
     }
 
     private record DeferredStart(BrokerIncarnation sender, PartitionProposal.StartEpoch proposal) {}

@@ -28,7 +28,7 @@ final class ClockExchange {
     /** Follows the arrival of any message, by which time the connection's protocol version is known. */
     void handleContact() {
         if (connection.getProtocolVersion() < FeatureVersion.V2) {
-            clock.recordPeerWithoutReadings();
+            clock.recordPeerWithoutReadings(connection.getRemoteNodeId());
         } else if (nextSendMs == Long.MAX_VALUE) {
             nextSendMs = Long.MIN_VALUE;
         }

@@ -24,6 +24,8 @@ final class DivergenceLookup {
 
     private LogPosition lostLineageResult = LogPosition.EMPTY;
     private boolean forConsumer;
+    private boolean forLeader;
+    private boolean forced;
 
     /** {@code callback} gets the end of the common prefix, with epoch -1 if there is none, or null if no controller answers. */
     DivergenceLookup(ReplicationContext context, PartitionLog log, Consumer<@Nullable LogPosition> callback) {
@@ -32,11 +34,16 @@ final class DivergenceLookup {
         this.callback = callback;
     }
 
-    /** R16: after a recovery, the controller knows only the epochs that some broker's log has reported. */
+    /**
+     * R16: after a recovery, the controller knows only the epochs that some broker's log has reported. That matters only after an
+     * election without an offset gap, whose leader may not have truncated its log to the lineage.
+     */
     void startForConsumer(int epoch) {
         forConsumer = true;
         PartitionState state = findState();
-        lostLineageEpoch = state == null ? 0 : Math.min(state.lastForcedEpoch(), getFirstEpochOfGeneration());
+        lostLineageEpoch = state == null || state.getGaps().findRemovalOffset(epoch) < Long.MAX_VALUE
+                ? 0
+                : Math.min(state.lastForcedEpoch(), getFirstEpochOfGeneration());
         lostLineageResult = new LogPosition(epoch, log.getLogStartOffset());
         start(epoch);
     }
@@ -49,7 +56,14 @@ final class DivergenceLookup {
         start(epoch);
     }
 
-    void start(int epoch) {
+    /** {@code epoch} and its ancestors have started, so a recovery has lost the lineage of one that has none (R16). */
+    void startForLeader(int epoch, boolean isForced) {
+        forLeader = true;
+        forced = isForced;
+        start(epoch);
+    }
+
+    private void start(int epoch) {
         LogPosition epochEnd = findEpochEnd(epoch);
         if (epochEnd.epoch() == epoch) {
             callback.accept(epochEnd);
@@ -77,6 +91,10 @@ final class DivergenceLookup {
     private void searchLineage(int epoch, List<LineageEntry> entries) {
         if (epoch >= 0 && epoch < lostLineageEpoch && entries.isEmpty()) {
             callback.accept(lostLineageResult);
+            return;
+        }
+        if (forLeader && epoch >= 0 && entries.isEmpty()) {
+            handlePrunedLineage(epoch, -1);
             return;
         }
         if (entries.isEmpty()) {
@@ -130,11 +148,9 @@ final class DivergenceLookup {
             // consumer's too.
             completeWithEpochEnd(epoch);
         } else {
-            // An uncommitted tail can conflict with records that consumers have read, but only if the log is about to
-            // lead.
-            long limitOffset = state.replicas().contains(context.identity().brokerId())
-                    ? log.getHighWatermark()
-                    : log.getLogEndOffset();
+            // An uncommitted tail can conflict with records that consumers have read, but only in a forced leader.
+            // An elected one holds the committed records, also above its high watermark.
+            long limitOffset = forced ? log.getHighWatermark() : log.getLogEndOffset();
             completeWithUnremovedEnd(PrunedEpochs.findUnremovedEnd(log, state, limitOffset), pinnedEpoch);
         }
     }

@@ -148,6 +148,25 @@ final class Follower implements Role {
             throw createPhaseError("a snapshot at offset=" + snapshot.offset());
         }
         DeletionValidator.validateSnapshot(snapshot, log, getEpoch());
+        if (log.getLogEndOffset() <= getLogStartLimit()) {
+            acceptSnapshot(snapshot);
+            return;
+        }
+        // The snapshot can arrive before the metadata that explains it, and a quarantine would copy the whole log.
+        phase = new Downloading();
+        context.refresher().refreshMetadata(refreshed -> {
+            if (!(phase instanceof Downloading)) {
+                return;
+            }
+            if (refreshed) {
+                acceptSnapshot(snapshot);
+            } else {
+                beginFetching();
+            }
+        });
+    }
+
+    private void acceptSnapshot(LogSnapshot snapshot) {
         if (snapshot.producerFile() == null) {
             installSnapshot(snapshot);
         } else {
@@ -216,25 +235,44 @@ final class Follower implements Role {
      * committed record, unless an election was forced.
      */
     private void truncateLog(LogPosition position) {
-        if (position.offset() < log.getHighWatermark()) {
-            if (!mayTruncateCommitted()) {
-                phase = new Stopped();
-                LOG.error(
-                        "Stopped replica of partition={}: the leader of epoch={} diverges at offset={}, below highWatermark={},"
-                                + " and no election was forced since. The data is kept.",
-                        log.getPartitionId(),
-                        getEpoch(),
-                        position.offset(),
-                        log.getHighWatermark());
-                return;
-            }
-            context.metrics().committedTruncations.increment();
+        boolean committed = position.offset() < log.getHighWatermark();
+        if (committed && !mayTruncateCommitted()) {
+            phase = new Stopped();
+            LOG.error(
+                    "Stopped replica of partition={}: the leader of epoch={} diverges at offset={}, below highWatermark={},"
+                            + " and no election was forced since. The data is kept.",
+                    log.getPartitionId(),
+                    getEpoch(),
+                    position.offset(),
+                    log.getHighWatermark());
+            return;
         }
+        phase = new Rewriting();
+        boolean emptied = requiresEmptyLog(position);
+        if (emptied
+                && !context.plannedLosses()
+                        .requestLoss(
+                                log.getPartitionId(),
+                                state.findIsrMember(context.identity().brokerId()))) {
+            return;
+        }
+        context.metrics().committedTruncations.add(committed ? 1 : 0);
         context.metrics().truncations.increment();
 
         LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), log.getEndPosition(), position);
-        phase = new Rewriting();
-        replica.truncateLog(position, state, LogSnapshot.EMPTY, this::completeRewrite);
+        if (emptied) {
+            replica.replaceLog(position, state, LogSnapshot.EMPTY, this::completeRewrite);
+        } else {
+            replica.truncateLog(position, state, this::completeRewrite);
+        }
+    }
+
+    /** An offsets log that loses committed records can lose the copy that replaced the records below its start. */
+    private boolean requiresEmptyLog(LogPosition position) {
+        return position.offset() < log.getLogStartOffset()
+                || (log.getLogStartOffset() > 0
+                        && position.offset() < log.getHighWatermark()
+                        && context.isOffsetsLog(log.getPartitionId()));
     }
 
     /**
@@ -267,7 +305,7 @@ final class Follower implements Role {
                         + input + " in phase=" + phase.getClass().getSimpleName());
     }
 
-    /** Searching, then Rewriting if the log diverges, then Fetching. A snapshot leads back to Rewriting, a large one through Downloading. */
+    /** Searching, then Rewriting if the log diverges, then Fetching. A snapshot leads back to Rewriting, through Downloading if it needs a file or newer metadata. */
     private sealed interface Phase {}
 
     private record Searching(TruncationSearch search) implements Phase {}

@@ -23,6 +23,7 @@ final class FollowerProgress {
     private long lagTargetOffset = NO_LAG_TARGET;
 
     private long lagTargetMs;
+    private long lastProgressMs;
     private boolean keepingUp;
     private long rejoinMs;
 
@@ -78,6 +79,11 @@ final class FollowerProgress {
         return isBehind() ? nowMs - lagTargetMs : 0;
     }
 
+    /** Returns for how long the follower has been behind without making anything durable, or 0 while a transfer or its full disk explains that. */
+    long getUnexplainedStallMs(long nowMs) {
+        return !isBehind() || isReceiving(nowMs) || isDiskFull() ? 0 : nowMs - Math.max(lagTargetMs, lastProgressMs);
+    }
+
     /**
      * Returns whether appends should wait for this member's credit. One that holds the whole log always gets the next
      * batch, so that it times out if it never grants more.
@@ -116,6 +122,7 @@ final class FollowerProgress {
         if (epoch > durableEpoch || (epoch == durableEpoch && offset > durableOffset)) {
             durableEpoch = epoch;
             durableOffset = offset;
+            lastProgressMs = nowMs;
         }
         if (isBehind() && durableEpoch == leaderEpoch && durableOffset >= lagTargetOffset) {
             keepingUp = nowMs - lagTargetMs <= KEEPING_UP_MS;

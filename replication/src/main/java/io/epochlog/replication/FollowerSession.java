@@ -137,7 +137,8 @@ final class FollowerSession {
 
     private void connect() {
         BrokerState broker = context.controller().getImage().findBroker(leader.brokerId());
-        if (broker != null) {
+        // A later incarnation has its own session, and accepts only one from this broker.
+        if (broker != null && broker.identity().equals(leader)) {
             link = new Link(broker.profile().peerEndpoint());
             followers.values().forEach(this::sendRequest);
         }

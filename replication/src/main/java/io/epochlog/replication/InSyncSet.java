@@ -9,6 +9,7 @@ import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 
 /** A leader's view of its ISR: the first ISR of the epoch (R3), later changes (R4) and the commit point (R5). */
@@ -16,6 +17,7 @@ final class InSyncSet {
     private static final int NO_PROPOSAL = -1;
     private static final int MIN_RECORDED_COUNT = 2;
     private static final long REJOIN_DELAY_MS = 2_000;
+    private static final int HAND_OVER_TIMEOUT_FACTOR = 3;
 
     private final ReplicationContext context;
     private final PartitionLog log;
@@ -23,6 +25,7 @@ final class InSyncSet {
     private final int epoch;
     private PartitionState state;
     private boolean handOverExpected;
+    private boolean leaderOverloaded;
     private int minInSyncCount = MIN_RECORDED_COUNT;
 
     /** The version that the pending proposal names. It stays pending until the metadata shows a later one (R5). */
@@ -179,6 +182,7 @@ final class InSyncSet {
     /** R4: proposes the ISR of the followers that are alive and keeping up, but never one of fewer than two members. */
     void reviewMembers(int minInSyncCount, boolean leaderOverloaded) {
         this.minInSyncCount = minInSyncCount;
+        this.leaderOverloaded = leaderOverloaded;
         long nowMs = context.clock().getActiveMs();
         followers.removeIf(follower -> !follower.recorded && !follower.proposed && follower.getSubscription() == null);
         followers.forEach(follower -> reviewHealth(follower, nowMs, leaderOverloaded));
@@ -201,11 +205,13 @@ final class InSyncSet {
                 members.add(follower.getIdentity());
             }
         }
-        handOverExpected = members.size() < MIN_RECORDED_COUNT
+        handOverExpected = members.size() < minInSyncCount
                 && shouldHandOver(nowMs, context.settings().stallTimeoutMs() / 2);
-        if (members.size() < MIN_RECORDED_COUNT) {
+        if (members.size() < minInSyncCount) {
             requestHandOver(nowMs);
-        } else if (proposalVersion == NO_PROPOSAL
+        }
+        if (members.size() >= MIN_RECORDED_COUNT
+                && proposalVersion == NO_PROPOSAL
                 && !(members.size() == state.isr().size() && members.containsAll(state.isr()))
                 // Followers that are lost together time out at different ticks, and the next leader needs them all.
                 && !(state.isr().containsAll(members)
@@ -276,7 +282,7 @@ final class InSyncSet {
                                         && follower.getIdentity().brokerId() == brokerId));
     }
 
-    /** Asks for another leader when no member is heard, although the controller hears one. */
+    /** Asks for another leader when this one cannot reach its members, although the controller hears them. */
     private void requestHandOver(long nowMs) {
         if (shouldHandOver(nowMs, context.settings().stallTimeoutMs() * 3 / 2)) {
             context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch(), false));
@@ -291,7 +297,8 @@ final class InSyncSet {
 
     /**
      * Returns whether the fault is probably this leader's: it hears no member, and misses either two or all followers. With
-     * one silent member and another follower that catches up, that member could do no better as the leader.
+     * one silent member and another follower that catches up, that member could do no better as the leader. Two members
+     * that are heard but receive nothing count as missing, unless this broker's own disk is slow too.
      */
     private boolean isCutOff(long nowMs, long durationMs) {
         Predicate<FollowerProgress> isSilent = follower -> follower.getSilenceMs(nowMs) > durationMs;
@@ -299,7 +306,22 @@ final class InSyncSet {
                 .filter(follower ->
                         follower.recorded && context.controller().getImage().isLive(follower.getIdentity()))
                 .toList();
-        return (liveMembers.size() >= 2 ? liveMembers : followers).stream().allMatch(isSilent);
+        if (liveMembers.size() < 2) {
+            return followers.stream().allMatch(isSilent);
+        }
+        LongSummaryStatistics missingMs = liveMembers.stream()
+                .mapToLong(follower -> Math.max(
+                        follower.getSilenceMs(nowMs), leaderOverloaded ? 0 : follower.getUnexplainedStallMs(nowMs)))
+                .filter(elapsedMs -> elapsedMs > durationMs)
+                .summaryStatistics();
+        long reachedCount = liveMembers.size() - missingMs.getCount();
+        // If the controller does not move the leadership in time, the ISR shrinks, so that the epoch commits and serves
+        // reads.
+        return reachedCount == 0
+                || (1 + reachedCount < minInSyncCount
+                        && 1 + liveMembers.size() >= minInSyncCount
+                        && missingMs.getMax()
+                                < HAND_OVER_TIMEOUT_FACTOR * context.settings().stallTimeoutMs());
     }
 
     private boolean holdsEpochStart(FollowerProgress follower) {

@@ -63,7 +63,7 @@ final class LeaderSet {
 
     LeaderSet(ReplicationContext context) {
         this.context = context;
-        refresher = new MetadataRefresher(context.controller());
+        refresher = context.refresher();
         retention = new RetentionTask(context, refresher);
         sendTask = new PacedTask(context.getLoop(), this::computeSendIntervalNanos, this::sendResponses);
         throttle = new ReassignmentThrottle(

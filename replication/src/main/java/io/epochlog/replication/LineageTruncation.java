@@ -48,6 +48,22 @@ final class LineageTruncation implements Role {
                 && lastEpoch <= state.lastStart().epoch();
     }
 
+    /** Returns whether this broker leads by an operator's decision, and not because it holds every committed record. */
+    static boolean isForcedLeader(ReplicationContext context, PartitionState state) {
+        int lastStartedEpoch =
+                state.lastStart() == null ? -1 : state.lastStart().epoch();
+        return state.lastForcedEpoch() > Math.max(lastStartedEpoch, state.lastRecoveryEpoch())
+                && !state.isr().contains(context.identity());
+    }
+
+    /**
+     * Returns whether the log keeps the records that a forced leader lacked, because that leader failed before it committed
+     * anything. They may be the only copy of earlier commits, and no consumer has a position in an offsets log.
+     */
+    static boolean isElectedOffsetsLog(ReplicationContext context, PartitionLog log, PartitionState state) {
+        return context.isOffsetsLog(log.getPartitionId()) && !isForcedLeader(context, state);
+    }
+
     /** Returns whether {@code log} can hold the only copy of records that an election removed. */
     static boolean isRequiredToDelete(PartitionLog log, PartitionState state) {
         return state.lastStart() != null
@@ -70,7 +86,7 @@ final class LineageTruncation implements Role {
             DivergenceLookup lookup = new DivergenceLookup(context, log, this::handleDivergence);
             int epoch = Objects.requireNonNull(state.lastStart()).epoch();
             if (state.replicas().contains(context.identity().brokerId())) {
-                lookup.start(epoch);
+                lookup.startForLeader(epoch, isForcedLeader(context, state));
             } else {
                 lookup.startForDeletion(epoch, state.lastForcedEpoch());
             }
@@ -109,7 +125,15 @@ final class LineageTruncation implements Role {
                 state.lastStart());
         context.metrics().truncations.increment();
         context.metrics().committedTruncations.add(divergence.offset() < log.getHighWatermark() ? 1 : 0);
-        replica.truncateLog(divergence, state, replacement, this::completeWhenDurable);
+        // DeleteRecords can put the log start inside a batch, where no truncation can end.
+        boolean unassignedAtStart = divergence.offset() > 0
+                && divergence.offset() == log.getLogStartOffset()
+                && !state.replicas().contains(context.identity().brokerId());
+        if (divergence.offset() < log.getLogStartOffset() || unassignedAtStart) {
+            replica.replaceLog(divergence, state, replacement, this::completeWhenDurable);
+        } else {
+            replica.truncateLog(divergence, state, this::completeWhenDurable);
+        }
     }
 
     /** Replaces only a log that is about to be deleted, and so needs no producer state. */

@@ -1,5 +1,7 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -7,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * R11: the time by which a leader stamps and expires records. It is the median of the wall clocks of this broker's host
@@ -27,17 +29,18 @@ final class MedianClock {
 
     private final EventLoop loop;
     private final int localBrokerId;
-    private final IntFunction<String> hostLookup;
+    private final Supplier<MetadataImage> imageSource;
     private final Map<Integer, Sample> samplesByBrokerId = new HashMap<>();
+    /** The last contact with a peer that can confirm this host's clock. */
     private long lastPeerContactMs = Long.MIN_VALUE / 2;
+
     private boolean ready;
     private ClockOffset median;
 
-    /** {@code hostLookup} returns the name of a broker's host. */
-    MedianClock(EventLoop loop, int localBrokerId, IntFunction<String> hostLookup) {
+    MedianClock(EventLoop loop, int localBrokerId, Supplier<MetadataImage> imageSource) {
         this.loop = loop;
         this.localBrokerId = localBrokerId;
-        this.hostLookup = hostLookup;
+        this.imageSource = imageSource;
         median = readLocalOffset();
     }
 
@@ -68,34 +71,48 @@ final class MedianClock {
 
     /** Notes the bounds of the peer's wall clock minus this broker's monotonic clock. */
     void recordSample(int brokerId, long lowerOffsetMs, long upperOffsetMs) {
-        lastPeerContactMs = loop.getMonotonicMs();
-        ready = true;
+        recordContact(brokerId);
         Sample previous = samplesByBrokerId.put(
-                brokerId, new Sample(lastPeerContactMs, new ClockOffset(lowerOffsetMs, upperOffsetMs)));
+                brokerId, new Sample(loop.getMonotonicMs(), new ClockOffset(lowerOffsetMs, upperOffsetMs)));
         if (previous == null || isExpired(previous)) {
             updateMedian();
         }
     }
 
     /** Protocol version 1 has no readings. Among such peers the local clock decides, or disks would fill in an upgrade. */
-    void recordPeerWithoutReadings() {
-        lastPeerContactMs = loop.getMonotonicMs();
-        ready = true;
+    void recordPeerWithoutReadings(int brokerId) {
+        recordContact(brokerId);
     }
 
     /** Runs on each tick, so that an append only reads the result. */
     void updateMedian() {
         samplesByBrokerId.values().removeIf(this::isExpired);
         Map<String, List<ClockOffset>> offsetsByHost = new HashMap<>();
-        offsetsByHost.put(hostLookup.apply(localBrokerId), new ArrayList<>(List.of(readLocalOffset())));
+        offsetsByHost.put(getHostName(localBrokerId), new ArrayList<>(List.of(readLocalOffset())));
         samplesByBrokerId.forEach((brokerId, sample) -> offsetsByHost
-                .computeIfAbsent(hostLookup.apply(brokerId), _ -> new ArrayList<>())
+                .computeIfAbsent(getHostName(brokerId), _ -> new ArrayList<>())
                 .add(sample.offset()));
         median = computeMedian(
                 offsetsByHost.values().stream().map(MedianClock::computeMedian).toList());
     }
 
-    /** Samples age only while some peer is heard, so an isolated leader never stamps by its own clock alone. */
+    /** A peer on this host shares its clock. It confirms that clock only if the cluster has no other. */
+    private void recordContact(int brokerId) {
+        ready = true;
+        String localHost = getHostName(localBrokerId);
+        if (!getHostName(brokerId).equals(localHost)
+                || imageSource.get().getBrokers().stream()
+                        .allMatch(broker -> broker.profile().machine().equals(localHost))) {
+            lastPeerContactMs = loop.getMonotonicMs();
+        }
+    }
+
+    private String getHostName(int brokerId) {
+        BrokerState broker = imageSource.get().findBroker(brokerId);
+        return broker == null ? "" : broker.profile().machine();
+    }
+
+    /** Samples age only while some other host is heard, so an isolated leader never stamps by its own clock alone. */
     private boolean isExpired(Sample sample) {
         return lastPeerContactMs - sample.arrivalMs() > SAMPLE_EXPIRY_MS;
     }

@@ -46,15 +46,14 @@ final class Replica {
         return rewriting;
     }
 
-    /** Removes everything after {@code position} in a rewrite, and quarantines it if it may have been committed (R9).
-     * If {@code position} is below the log start, {@code replacement} becomes the whole log. */
-    void truncateLog(LogPosition position, PartitionState state, LogSnapshot replacement, Runnable onApplied) {
-        boolean quarantine = state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
-        if (position.offset() < log.getLogStartOffset()) {
-            log.installSnapshot(replacement, quarantine, beginRewrite(onApplied));
-        } else {
-            log.truncate(position, quarantine, beginRewrite(onApplied));
-        }
+    /** Removes everything after {@code position} in a rewrite, and quarantines it if it may have been committed (R9). */
+    void truncateLog(LogPosition position, PartitionState state, Runnable onApplied) {
+        log.truncate(position, requiresQuarantine(position, state), beginRewrite(onApplied));
+    }
+
+    /** Like {@link #truncateLog}, but {@code replacement} becomes the whole log. */
+    void replaceLog(LogPosition position, PartitionState state, LogSnapshot replacement, Runnable onApplied) {
+        log.installSnapshot(replacement, requiresQuarantine(position, state), beginRewrite(onApplied));
     }
 
     /** Marks the start of a rewrite, and returns the completion callback to pass to the log. */
@@ -65,5 +64,9 @@ final class Replica {
             onApplied.run();
             rewriteListener.accept(this);
         };
+    }
+
+    private boolean requiresQuarantine(LogPosition position, PartitionState state) {
+        return state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
     }
 }

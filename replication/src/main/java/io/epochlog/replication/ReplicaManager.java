@@ -1,7 +1,6 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * and keeps no role, session or proposal from one incarnation to the next (R2). Confined to the state thread.
  */
 public final class ReplicaManager implements LocalReplicas {
+    private static final long ISOLATION_PERIOD_MS = 4_000;
+    private static final long ISOLATION_DURATION_MS = 1_500;
+
     private final NodeRuntime runtime;
     private final ReplicationSettings settings;
     private final ControllerChannel controller;
@@ -30,7 +32,12 @@ public final class ReplicaManager implements LocalReplicas {
     private final MedianClock medianClock;
     private final ReplicationMetrics metrics;
     private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
+    private final PlannedLosses plannedLosses;
     private @Nullable ReplicaSet replicas;
+    /** Whether neither the controller nor the ISR of any leadership confirms this broker. */
+    private boolean unconfirmed;
+
+    private long lastConfirmedMs;
 
     public ReplicaManager(
             NodeRuntime runtime, ReplicationSettings settings, ControllerChannel controller, LogStore store) {
@@ -39,14 +46,16 @@ public final class ReplicaManager implements LocalReplicas {
         this.controller = controller;
         this.store = store;
         clock = new ActiveClock(runtime.loop());
-        medianClock = new MedianClock(runtime.loop(), runtime.nodeId(), this::getHostName);
+        medianClock = new MedianClock(runtime.loop(), runtime.nodeId(), controller::getImage);
         metrics = new ReplicationMetrics(runtime.metrics());
+        plannedLosses = new PlannedLosses(runtime.loop());
         controller.addMetadataListener(update -> runIfServing(set -> set.applyUpdate(update)));
         runtime.network().listen(PeerService.REPLICATION, this::acceptFollower);
         runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
             clock.handleTick();
             medianClock.updateMedian();
             runIfServing(ReplicaSet::handleTick);
+            reviewConfirmation();
         });
         runtime.loop()
                 .repeatEveryMs(
@@ -86,12 +95,27 @@ public final class ReplicaManager implements LocalReplicas {
                         this::collectHighWatermarks));
     }
 
+    public PlannedLosses getPlannedLosses() {
+        return plannedLosses;
+    }
+
     /** Starts to serve. The image holds the registration of {@code identity}, and the store has recorded it. */
     public void beginIncarnation(BrokerIncarnation identity) {
+        plannedLosses.recordRegistration(identity);
         ProposalSender proposals = new ProposalSender(runtime.loop(), controller);
         replicas = new ReplicaSet(
                 new ReplicationContext(
-                        identity, runtime, settings, controller, store, clock, medianClock, proposals, metrics),
+                        identity,
+                        runtime,
+                        settings,
+                        controller,
+                        new MetadataRefresher(controller),
+                        store,
+                        clock,
+                        medianClock,
+                        proposals,
+                        plannedLosses,
+                        metrics),
                 leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));
         replicas.applyImage(controller.getImage());
     }
@@ -132,6 +156,11 @@ public final class ReplicaManager implements LocalReplicas {
             // leads.
             return true;
         }
+        if (unconfirmed && (clock.getActiveMs() - lastConfirmedMs) % ISOLATION_PERIOD_MS < ISOLATION_DURATION_MS) {
+            // Either this broker is cut off and its clients must ask another, or the silent nodes are down and an
+            // operator must reach it. It cannot tell which, so it alternates.
+            return true;
+        }
         long lastContactMs = Math.max(
                 replicas.getLeaders().getLastContactMs(),
                 replicas.getFollowers().getLastContactMs());
@@ -147,9 +176,15 @@ public final class ReplicaManager implements LocalReplicas {
         }
     }
 
-    private String getHostName(int brokerId) {
-        BrokerState broker = controller.getImage().findBroker(brokerId);
-        return broker == null ? "" : broker.profile().machine();
+    private void reviewConfirmation() {
+        if (replicas == null
+                || replicas.getContext().isConfirmedByController()
+                || replicas.getLeaders().countLeaders(Leader::isServing) > 0) {
+            lastConfirmedMs = clock.getActiveMs();
+            unconfirmed = false;
+        } else {
+            unconfirmed = true;
+        }
     }
 
     private PeerListener acceptFollower(PeerConnection connection) {

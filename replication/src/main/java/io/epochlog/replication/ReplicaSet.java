@@ -72,7 +72,9 @@ final class ReplicaSet {
                 }
             } else if (record instanceof MetadataRecord.PutBroker put) {
                 changedBrokerIds.add(put.broker().identity().brokerId());
-            } else if (record instanceof MetadataRecord.RemoveTopic) {
+            } else if (record instanceof MetadataRecord.RemoveTopic
+                    || record instanceof MetadataRecord.RetireTopicIds) {
+                // A snapshot has no RemoveTopic for a retired ID.
                 topicsRemoved = true;
             }
         }
@@ -159,7 +161,8 @@ final class ReplicaSet {
         } else if (leaderIdentity == null) {
             replica.beginRole(new RecoveryCandidate(context, replica.getLog(), state.epoch()));
         } else if (leaderIdentity.equals(context.identity())) {
-            if (LineageTruncation.isRequiredToLead(replica.getLog(), state)) {
+            if (LineageTruncation.isRequiredToLead(replica.getLog(), state)
+                    && !LineageTruncation.isElectedOffsetsLog(context, replica.getLog(), state)) {
                 truncateToLineage(replica, state, () -> beginLeadershipWhenStable(replica, state));
             } else {
                 beginLeadershipWhenStable(replica, state);

@@ -1,6 +1,8 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
@@ -12,10 +14,12 @@ record ReplicationContext(
         NodeRuntime runtime,
         ReplicationSettings settings,
         ControllerChannel controller,
+        MetadataRefresher refresher,
         LogStore store,
         ActiveClock clock,
         MedianClock medianClock,
         ProposalSender proposals,
+        PlannedLosses plannedLosses,
         ReplicationMetrics metrics) {
     EventLoop getLoop() {
         return runtime.loop();
@@ -24,6 +28,12 @@ record ReplicationContext(
     boolean isConfirmedByController() {
         return getLoop().getMonotonicMs() - controller.getLastConfirmationMs()
                 < ReplicationSettings.CONFIRMATION_TIMEOUT_MS;
+    }
+
+    /** Returns whether the partition is an offsets log, whose later records replace the deleted ones. */
+    boolean isOffsetsLog(PartitionId partitionId) {
+        Topic topic = controller.getImage().findTopic(partitionId.topicId());
+        return topic != null && topic.isInternal();
     }
 
     /** R11: returns the stamp for batches that are appended now. */

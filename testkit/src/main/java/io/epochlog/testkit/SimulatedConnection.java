@@ -61,6 +61,10 @@ final class SimulatedConnection implements PeerConnection {
     public void send(ByteBuffer message) {
         Invariants.checkState(
                 message.remaining() <= PeerNetwork.MAX_MESSAGE_BYTES, "messageBytes=%d", message.remaining());
+        if (message.remaining()
+                > Math.min(network.getMaxMessageBytes(getLocalNodeId()), network.getMaxMessageBytes(remoteNodeId))) {
+            blackhole();
+        }
         if (!closed && !endOfStreamQueued) {
             ByteBuffer header = framing.encodeHeader(message);
             ByteBuffer frame = ByteBuffer.allocate(header.remaining() + message.remaining())

@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<Link, Double> corruptionRates = new HashMap<>();
     private final Map<Integer, Double> lossRates = new HashMap<>();
+    private final Map<Integer, Integer> maxMessageBytes = new HashMap<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
     private long bytesPerSecond = Long.MAX_VALUE;
@@ -94,6 +95,15 @@ public final class SimulatedNetwork {
     /** Delays this fraction of the messages from and to {@code nodeId} by a retransmission timeout. */
     public void setPacketLossRate(int nodeId, double rate) {
         lossRates.put(nodeId, rate);
+    }
+
+    /** A larger message from or to {@code nodeId} silences its direction of the connection, as behind a wrong MTU. */
+    public void setMaxMessageBytes(int nodeId, int sizeBytes) {
+        maxMessageBytes.put(nodeId, sizeBytes);
+    }
+
+    int getMaxMessageBytes(int nodeId) {
+        return maxMessageBytes.getOrDefault(nodeId, Integer.MAX_VALUE);
     }
 
     public long getDeliveredMessageCount() {

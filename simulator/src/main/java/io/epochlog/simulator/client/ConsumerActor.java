@@ -234,10 +234,11 @@ public final class ConsumerActor extends ClientActor {
         }
     }
 
-    /** R16: after a recovery of the metadata, an epoch that a forced election removed may be unknown, and diverges at the log start. */
+    /** R16: after a recovery of the metadata, an epoch that a forced election removed without a gap may be unknown, and diverges at the log start. */
     private boolean isAnswerForLostLineage(SimulatedBroker broker, PartitionLeader leadership, long offset) {
         PartitionLog log = leadership.getLog();
         return positionEpoch < committed.getForcedEpoch()
+                && leadership.getGaps().isEmpty()
                 && positionEpoch
                         < Generations.getFirstEpoch(
                                 broker.node().getController().getImage().getGeneration())

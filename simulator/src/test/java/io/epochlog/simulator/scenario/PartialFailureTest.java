@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.SupersededFollower;
 import io.epochlog.storage.StorageSettings;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Progress while a fault lasts that leaves every node running. Times are virtual. */
 final class PartialFailureTest {
@@ -86,10 +89,7 @@ final class PartialFailureTest {
         scenario.runForMs(1_000);
 
         scenario.partitionNode(A, List.of(B, C));
-
-        scenario.simulation.runUntil(
-                () -> scenario.getLeaderId() != A && scenario.isEpochCommitted(scenario.getLeaderId(), PARTITION_ID),
-                P5_LIMIT_MS);
+        awaitSuccessor(scenario);
         scenario.commitRecords(scenario.getLeaderId(), 1);
     }
 
@@ -166,6 +166,113 @@ final class PartialFailureTest {
                 .hasSizeLessThanOrEqualTo(16);
         SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
         scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    @Test
+    void leaderWhoseHeartbeatsPassButWhoseRecordsDoNotIsReplaced() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.simulation.getNetwork().setMaxMessageBytes(A, 1_500);
+        scenario.sendRecords(A, 200);
+        awaitSuccessor(scenario);
+        scenario.commitRecords(scenario.getLeaderId(), 200);
+    }
+
+    @Test
+    void leaderThatReachesTooFewMembersIsReplaced() {
+        ClusterScenario scenario = createScenarioWithMinInSync(List.of(A, B, C, D, 4));
+        scenario.partitionNode(A, List.of(C, D, 4));
+        awaitSuccessor(scenario);
+        scenario.commitRecords(scenario.getLeaderId(), 1);
+    }
+
+    @Test
+    void partitionThatNoLeaderCanWriteStaysReadable() {
+        ClusterScenario scenario = createScenarioWithMinInSync(ASSIGNMENT);
+        scenario.commitRecords(A, 1);
+        scenario.partitionNode(B, List.of(A, C));
+        scenario.runForMs(30_000);
+
+        assertThat(scenario.listIsr()).containsExactly(A, C);
+        assertThat(scenario.connectClient(scenario.getLeaderId()).listLatestOffset())
+                .isEqualTo("offset=1");
+    }
+
+    @Test
+    void leadersThatAreAllCutOffHandOverWithABackoff() {
+        ClusterScenario scenario = new ClusterScenario();
+        int firstEpoch = scenario.getState().epoch();
+        ASSIGNMENT.forEach(brokerId -> scenario.partitionNode(brokerId, ASSIGNMENT));
+        scenario.runForMs(60_000);
+        assertThat(scenario.getState().epoch() - firstEpoch).isBetween(3, 8);
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.simulation.runUntil(scenario.cluster::isHealthy, P5_LIMIT_MS);
+    }
+
+    @Test
+    void deposedBrokerThatStillHearsAPeerTurnsItsClientsAway() {
+        ClusterScenario scenario = new ClusterScenario(4, List.of(ASSIGNMENT, List.of(D, A, B)));
+        KafkaTestClient client = scenario.connectClient(A);
+        assertThat(client.findLeader()).isEqualTo("leader=" + A);
+        scenario.partitionNode(A, SimulatedCluster.CONTROLLER_IDS);
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.getLeaderId()).isNotEqualTo(A);
+        assertThat(client.isClosed()).isTrue();
+        assertThat(scenario.connectClient(A).findLeader()).isEqualTo(KafkaTestClient.DISCONNECTED);
+    }
+
+    @Test
+    void followerWaitsForTheMetadataThatExplainsADeletion() throws IOException {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 10);
+        scenario.partitionNode(C, scenario.cluster.listNodeIds());
+        scenario.commitRecords(A, 1);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, 11);
+        assertThat(scenario.connectClient(A).deleteRecords(11)).isEqualTo("logStartOffset=11");
+        scenario.runForMs(3_000);
+
+        scenario.simulation.getNetwork().unblockLink(A, C);
+        scenario.simulation.getNetwork().unblockLink(C, A);
+        scenario.runForMs(5_000);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+
+        assertThat(scenario.getLog(C).getLogStartOffset()).isEqualTo(11);
+        assertThat(scenario.listQuarantinedRanges(C)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void writesContinueIfTheQuorumIsLostDuringALeaderMove() {
+        List<String> results = Scenario.runSetUp(() -> {
+            ClusterScenario scenario = new ClusterScenario();
+            int epoch = scenario.getState().epoch();
+            scenario.getBroker(A)
+                    .node()
+                    .getController()
+                    .sendProposals(List.of(new PartitionProposal.HandOver(PARTITION_ID, epoch, false)));
+            scenario.waitUntil(() -> scenario.findLeader(A, PARTITION_ID) == null);
+            SimulatedCluster.CONTROLLER_IDS.forEach(
+                    nodeId -> scenario.getNode(nodeId).kill());
+            scenario.runForMs(P5_LIMIT_MS);
+            return ASSIGNMENT.stream()
+                    .map(brokerId -> scenario.sendRecords(brokerId, 1).receiveProduceResult())
+                    .toList();
+        });
+        assertThat(results).contains("offset=0");
+    }
+
+    private static void awaitSuccessor(ClusterScenario scenario) {
+        scenario.simulation.runUntil(
+                () -> scenario.getLeaderId() != A && scenario.isEpochCommitted(scenario.getLeaderId(), PARTITION_ID),
+                P5_LIMIT_MS);
+    }
+
+    private static ClusterScenario createScenarioWithMinInSync(List<Integer> assignment) {
+        return new ClusterScenario(
+                assignment.size(), List.of(assignment), NodeSettings.FIXED_LEADERS, Map.of("min.insync.replicas", "3"));
     }
 
     private static ClusterScenario createScenarioWithLinkRate(long bytesPerSecond) {

@@ -2,6 +2,7 @@ package io.epochlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.ControllerSettings;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Consumers and replicas that are older than the default limits of histories and lineages. All replicas hold offsets 0 to 2. */
 final class PrunedEpochScenarioTest {
@@ -29,6 +31,8 @@ final class PrunedEpochScenarioTest {
     private static final int B = Scenario.B;
     private static final int C = Scenario.C;
     private static final int EPOCH_COUNT = 100;
+    /** More than the lineage keeps while a replica is absent. */
+    private static final int ABSENT_EPOCH_COUNT = 1_300;
 
     private ClusterScenario scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
     private final int firstEpoch = scenario.getState().epoch();
@@ -96,7 +100,7 @@ final class PrunedEpochScenarioTest {
         scenario.getNode(A).kill();
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.awaitLeader(2, B);
-        List<LogPosition> removedEnds = runEpochs(B, EPOCH_COUNT);
+        List<LogPosition> removedEnds = runEpochs(B, ABSENT_EPOCH_COUNT);
 
         scenario.forceElection(3, A, B, C);
         scenario.recoverBrokers(B, C);
@@ -118,7 +122,7 @@ final class PrunedEpochScenarioTest {
         runEpochs(A, 2);
         scenario.forceElection(2, C, A, B);
         scenario.startBrokers(B);
-        runEpochs(C, EPOCH_COUNT);
+        runEpochs(C, ABSENT_EPOCH_COUNT);
 
         scenario.forceElection(3, A, B, C);
 
@@ -208,6 +212,76 @@ final class PrunedEpochScenarioTest {
                 .containsExactlyInAnyOrder(Scenario.TOPIC_ID, topicIds.getLast());
     }
 
+    @Test
+    void forcedLeaderThatMissedManyEpochsKeepsItsCommittedRecords() {
+        assertThat(forceReplicaAfterEpochs(EPOCH_COUNT)).isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void forcedLeaderOlderThanTheLineageKeepsItsCommittedRecords() {
+        assertThat(Scenario.runSetUp(() -> forceReplicaAfterEpochs(ABSENT_EPOCH_COUNT)))
+                .isEqualTo(5);
+    }
+
+    @Test
+    void electedLeaderOlderThanTheLineageKeepsRecordsAboveItsHighWatermark() {
+        scenario.commitRecords(A, 2);
+        scenario.getNode(B).losePower();
+        scenario.waitUntil(() -> scenario.getState().isr().size() == 2);
+        scenario.getNode(C).losePower();
+        scenario.getNode(A).losePower();
+        scenario.forceElection(2, B, A, C);
+        for (int count = 0; count < ABSENT_EPOCH_COUNT; count++) {
+            int epoch = requestNextEpoch(B);
+            scenario.waitUntil(() -> scenario.getState().lastStart().epoch() > epoch);
+        }
+        scenario.getNode(B).losePower();
+        scenario.getNode(B).getDisk().wipe();
+        scenario.recoverBrokers(A, B, C);
+
+        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isPositive();
+        assertThat(scenario.connectClient(scenario.getLeaderId()).fetchRecords(3, -1))
+                .startsWith("offsets=[3, 4");
+    }
+
+    @Test
+    void runningBrokerDeletesATopicThatASnapshotOmits() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        ControllerSettings withoutDeltas =
+                base.controller().withDistribution(new ControllerSettings.Distribution(100, 1, 32));
+        scenario = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(base.storage(), base.replication(), base.kafkaApi(), withoutDeltas, base.raft()),
+                Map.of());
+        UUID topicId = TopicIds.generateId(scenario.getImage(), new SplittableRandom(1));
+        scenario.callController(
+                A,
+                new ControllerRequest.CreateTopic(
+                        topicId, "deleted", -1, -1, List.of(List.of(A, B, C)), Map.of(), false));
+        scenario.runForMs(250_000);
+        assertThat(scenario.findLog(C, new PartitionId(topicId, 0))).isNotNull();
+
+        scenario.partitionNode(C, scenario.cluster.listNodeIds());
+        scenario.runForMs(10_000);
+        scenario.callController(A, new ControllerRequest.DeleteTopic(topicId));
+        scenario.runForMs(10_000);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.findLog(C, new PartitionId(topicId, 0))).isNull();
+    }
+
+    /** Returns the log end of a forced leader that held five committed records, two of them above its high watermark. */
+    private long forceReplicaAfterEpochs(int epochCount) {
+        scenario.commitRecords(A, 2);
+        scenario.getNode(C).losePower();
+        runEpochs(A, epochCount);
+        scenario.forceElection(2, C, A, B);
+        return scenario.getLog(C).getLogEndOffset();
+    }
+
     /** Commits one record in each of {@code epochCount} new epochs, and returns their ends. */
     private List<LogPosition> runEpochs(int leaderId, int epochCount) {
         List<LogPosition> epochEnds = new ArrayList<>();
@@ -236,12 +310,18 @@ final class PrunedEpochScenarioTest {
         return epochEnds;
     }
 
-    private void incrementEpoch(int leaderId) {
+    /** Returns the current epoch. */
+    private int requestNextEpoch(int leaderId) {
         int epoch = scenario.getState().epoch();
         scenario.getBroker(leaderId)
                 .node()
                 .getController()
                 .sendProposals(List.of(new PartitionProposal.IncrementEpoch(Scenario.PARTITION_ID, epoch)));
+        return epoch;
+    }
+
+    private void incrementEpoch(int leaderId) {
+        int epoch = requestNextEpoch(leaderId);
         scenario.waitUntil(() -> scenario.getLog(leaderId).getEndPosition().epoch() > epoch
                 && scenario.isEpochCommitted(leaderId, Scenario.PARTITION_ID));
     }

@@ -348,7 +348,7 @@ final class RecoveryScenarioTest {
     /** A consumer has read epoch 2, which begins at offset 5. C ends at 3, and is forced to lead before the recovery. */
     @ParameterizedTest(name = "holderReturns={0}")
     @ValueSource(booleans = {false, true})
-    void lineageIsRebuiltFromLogsOrElseDivergesAtTheLogStart(boolean holderReturns) {
+    void divergenceIsExactWithARebuiltOrLostLineage(boolean holderReturns) {
         scenario.commitRecords(A, 3);
         scenario.awaitLog("1:[0,3)", A, B, C);
         scenario.getNode(C).kill();
@@ -373,17 +373,23 @@ final class RecoveryScenarioTest {
         executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
         scenario.startBrokers(B);
         scenario.waitUntil(scenario.cluster::isHealthy);
-        assertThat(scenario.connectClient(C).findEpochEnd(consumerEpoch)).endsWith(holderReturns ? ":3" : ":0");
+        assertThat(scenario.connectClient(C).findEpochEnd(consumerEpoch)).endsWith(":3");
     }
 
-    @Test
-    void unassignedReplicaQuarantinesItsRecordsWhileTheLineageIsUnknown() {
+    /** Offset 2 is inside the only batch. */
+    @ParameterizedTest(name = "logStartOffset={0}")
+    @ValueSource(longs = {0, 2})
+    void unassignedReplicaQuarantinesItsRecordsWhileTheLineageIsUnknown(long logStartOffset) {
         scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
         scenario.runForMs(500);
         scenario.getNode(C).kill();
         SimulatedDisk.Snapshot diskWithoutRecords =
                 scenario.getNode(C).getDisk().captureSnapshot();
         scenario.commitRecords(A, 5);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, logStartOffset);
+        assertThat(scenario.connectClient(A).deleteRecords(logStartOffset))
+                .isEqualTo("logStartOffset=" + logStartOffset);
+        scenario.runForMs(500);
         killNodes(List.of(A, B));
         scenario.startBrokers(C);
         scenario.waitUntil(() -> scenario.getLeaderId() == -1);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -45,6 +46,15 @@ abstract class Scenario {
 
     Scenario(long seed) {
         simulation = new Simulation(seed);
+    }
+
+    /** Runs the set-up of a test that is expected to fail, so that a failure in it does not pass for the expected one. */
+    static <T> T runSetUp(Supplier<T> setUp) {
+        try {
+            return setUp.get();
+        } catch (AssertionError e) {
+            throw new IllegalStateException("the set-up failed", e);
+        }
     }
 
     abstract MetadataImage getImage();

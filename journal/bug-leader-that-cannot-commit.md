@@ -1,0 +1,18 @@
+# A leader that could not commit was not replaced
+
+**Found by** an independent tester (a model); row F18.
+
+**Symptom.** Behind a wrong MTU, heartbeats passed and records did not. With `min.insync.replicas=3`, a leader that reached one of
+four followers refused all writes. Leaders that were all cut off handed over every 1.6 s.
+
+**Cause.** `InSyncSet` asked for a hand-over only if every member was silent.
+
+**Fix.** A member that is behind and stores nothing counts as missing, and the leader hands over, before it shrinks the ISR, if it
+reaches too few. Once every member has had a turn, the controller delays further hand-overs (`HandOverBackoff`).
+
+**Test.** Four cases of `PartialFailureTest`, from `leaderWhoseHeartbeatsPassButWhoseRecordsDoNotIsReplaced` on.
+
+**Cost.** After a full circle of hand-overs, a further fault of that partition's leader can last up to 16 s.
+
+**Attempts and remainder.** With one live follower the rule stays silence, because the follower's disk is as likely the cause as
+the link.

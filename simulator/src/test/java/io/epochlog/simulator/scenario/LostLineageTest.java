@@ -1,0 +1,92 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.LogPosition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Forced elections whose lineage a recovery of the metadata has lost. Broker A misses two epochs, and is then forced to lead. */
+final class LostLineageTest {
+    private final ClusterScenario scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+    private final int firstEpoch = scenario.getState().epoch();
+
+    @BeforeEach
+    void commitFirstRecords() {
+        Scenario.runSetUp(() -> {
+            scenario.commitRecords(A, 3);
+            scenario.runForMs(500);
+            return null;
+        });
+    }
+
+    @Test
+    void forcedLeaderDropsItsUncommittedTail() {
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 5);
+        scenario.runForMs(50);
+        runEpochsWithoutFirstLeader();
+        recoverMetadata();
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(8);
+
+        scenario.forceElection(4, A);
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void forcedLeaderKeepsCommittedRecordsAboveItsHighWatermark() {
+        long endOffset = Scenario.runSetUp(() -> {
+            scenario.commitRecords(A, 5);
+            runEpochsWithoutFirstLeader();
+            recoverMetadata();
+            scenario.forceElection(4, A);
+            return scenario.getLog(A).getLogEndOffset();
+        });
+        assertThat(endOffset).isEqualTo(8);
+    }
+
+    @Test
+    void divergenceStaysExact() {
+        int consumerEpoch = runEpochsWithoutFirstLeader();
+        scenario.forceElection(4, A);
+        recoverMetadata();
+        scenario.forceElection(5, A);
+
+        assertThat(scenario.connectClient(A).findEpochEnd(consumerEpoch))
+                .isEqualTo(new LogPosition(firstEpoch, 3).toString());
+    }
+
+    /** Leaves only broker A running, and returns the epoch of the five records that it missed. */
+    private int runEpochsWithoutFirstLeader() {
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        int epoch = scenario.getState().epoch();
+        scenario.commitRecords(B, 5);
+        scenario.getNode(B).kill();
+        scenario.awaitLeader(3, C);
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        scenario.startBrokers(A);
+        return epoch;
+    }
+
+    private void recoverMetadata() {
+        scenario.runForMs(500);
+        scenario.cluster.restoreControllers(Map.of());
+        CompletableFuture<?> recovery = scenario.cluster.startRecovery(101, Set.of(B, C), 300);
+        scenario.waitUntil(recovery::isDone);
+        recovery.join();
+        scenario.cluster.endRecovery();
+        scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
+        scenario.runForMs(2_000);
+    }
+}
