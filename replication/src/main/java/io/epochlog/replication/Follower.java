@@ -294,7 +294,29 @@ final class Follower implements Role {
         }
     }
 
+    /**
+     * R14: a fetch position claims every record below it, and the leader admits this replica to the ISR on that evidence.
+     * The files of a restored directory can lack records that its manifest lists.
+     */
     private void beginFetching() {
+        if (state.isr().contains(context.identity())) {
+            sendFetchStart();
+            return;
+        }
+        phase = new Verifying();
+        context.store()
+                .awaitVerifiedLog(
+                        log.getPartitionId(),
+                        context.controller().isLogLost(log.getPartitionId()),
+                        session.getLeaderId(),
+                        () -> {
+                            if (phase instanceof Verifying) {
+                                sendFetchStart();
+                            }
+                        });
+    }
+
+    private void sendFetchStart() {
         phase = FETCHING;
         session.sendRequest(this);
     }
@@ -305,7 +327,7 @@ final class Follower implements Role {
                         + input + " in phase=" + phase.getClass().getSimpleName());
     }
 
-    /** Searching, then Rewriting if the log diverges, then Fetching. A snapshot leads back to Rewriting, through Downloading if it needs a file or newer metadata. */
+    /** Searching, then Rewriting if the log diverges, Verifying outside the ISR, then Fetching. A snapshot leads back to Rewriting, through Downloading if it needs a file or newer metadata. */
     private sealed interface Phase {}
 
     private record Searching(TruncationSearch search) implements Phase {}
@@ -313,6 +335,8 @@ final class Follower implements Role {
     private record Downloading() implements Phase {}
 
     private record Rewriting() implements Phase {}
+
+    private record Verifying() implements Phase {}
 
     private record Fetching() implements Phase {}
 
