@@ -11,7 +11,7 @@ Its clients asked no other broker.
 
 **Test.** `PartialFailureTest.deposedBrokerThatStillHearsAPeerTurnsItsClientsAway`.
 
-**Cost.** Without a controller quorum, a request to a broker that serves no partition can take 1.5 s longer.
+**Cost.** Without a controller quorum, a request to a broker that serves none of its partitions can take 1.5 s longer.
 
 **Attempts and remainder.** Closing them for good was rejected. With the quorum and one of three brokers down, both others are in
 this state, and `cluster health` could no longer name the cause.

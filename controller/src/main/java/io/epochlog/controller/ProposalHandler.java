@@ -82,7 +82,7 @@ final class ProposalHandler {
             case PartitionProposal.HandOver handOver -> {
                 if (fromLeader
                         && handOver.epoch() == partition.epoch()
-                        && !handOverBackoff.isDelayed(partitionId, detector.getObservedMs())
+                        && (handOver.diskFull() || !handOverBackoff.isDelayed(partitionId, detector.getObservedMs()))
                         && handOverLeadership(batch, handOver, sender)) {
                     handOverBackoff.recordHandOver(partitionId, partition.isr().size(), detector.getObservedMs());
                     detector.recordHandOver(sender);

@@ -59,7 +59,7 @@ class RecoveryElectionTest {
             cluster.runForMs(50);
             cluster.getBroker(cluster.getLeaderId(partitionId))
                     .client
-                    .sendProposals(List.of(new PartitionProposal.HandOver(partitionId, epoch, false)));
+                    .sendProposals(List.of(new PartitionProposal.IncrementEpoch(partitionId, epoch)));
             cluster.runForMs(50);
         }
         assertThat(getState().lastStart().epoch()).isEqualTo(3);

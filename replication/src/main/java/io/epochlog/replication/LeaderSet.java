@@ -222,6 +222,10 @@ final class LeaderSet {
         return fencedSinceUpdate && leaders.isEmpty();
     }
 
+    boolean hasOnlyUnconfirmedLeaders() {
+        return !leaders.isEmpty() && leaders.values().stream().noneMatch(Leader::isServing);
+    }
+
     void recordContact(long activeMs) {
         lastContactMs = activeMs;
     }

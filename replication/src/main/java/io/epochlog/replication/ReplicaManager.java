@@ -34,7 +34,7 @@ public final class ReplicaManager implements LocalReplicas {
     private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
     private final PlannedLosses plannedLosses;
     private @Nullable ReplicaSet replicas;
-    /** Whether neither the controller nor the ISR of any leadership confirms this broker. */
+    /** Whether this broker has leaderships, and neither the controller nor the ISR of any confirms it. */
     private boolean unconfirmed;
 
     private long lastConfirmedMs;
@@ -177,13 +177,11 @@ public final class ReplicaManager implements LocalReplicas {
     }
 
     private void reviewConfirmation() {
-        if (replicas == null
-                || replicas.getContext().isConfirmedByController()
-                || replicas.getLeaders().countLeaders(Leader::isServing) > 0) {
+        unconfirmed = replicas != null
+                && !replicas.getContext().isConfirmedByController()
+                && replicas.getLeaders().hasOnlyUnconfirmedLeaders();
+        if (!unconfirmed) {
             lastConfirmedMs = clock.getActiveMs();
-            unconfirmed = false;
-        } else {
-            unconfirmed = true;
         }
     }
 

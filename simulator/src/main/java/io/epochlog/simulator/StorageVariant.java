@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * @param segmentBytes one block gives each chunk its own segment; a large value gives indexes of many pages
  */
 record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int segmentBytes, int minPartitionCount) {
-    /** The checks of these faults assume the guarantees of the latest version. */
+    /** The checks of these faults assume the guarantees of version 2 or later. */
     private static final List<FaultKind> LATEST_VERSION_KINDS =
             List.of(FaultKind.FORCED_ELECTION, FaultKind.CONTROLLER_RESTORE, FaultKind.DAMAGE_ON_ALL_BROKERS);
 
@@ -31,11 +31,16 @@ record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int s
             case 2 -> 1 << 20;
             default -> StorageSettings.TINY.segmentBytes();
         };
+        boolean finalizesUpgrade = firstVersion && random.nextInt(3) > 0;
+        int minPartitionCount = random.nextInt(40) == 0 ? 16 : 1;
+        if (!firstVersion && random.nextInt(4) == 0) {
+            return new StorageVariant(FeatureVersion.V2, random.nextBoolean(), segmentBytes, minPartitionCount);
+        }
         return new StorageVariant(
                 firstVersion ? FeatureVersion.V1 : FeatureVersion.LATEST,
-                firstVersion && random.nextInt(3) > 0,
+                finalizesUpgrade,
                 segmentBytes,
-                random.nextInt(40) == 0 ? 16 : 1);
+                minPartitionCount);
     }
 
     /** Runs the cluster for {@code durationMs}. The request is repeated, because it is refused while a node is down. */

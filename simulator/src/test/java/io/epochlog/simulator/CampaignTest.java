@@ -15,8 +15,10 @@ final class CampaignTest {
         assertThat(report.seedCountsByBranch())
                 .containsKeys(
                         "runs_from_feature_version_1_to_1",
-                        "runs_from_feature_version_1_to_2",
-                        "runs_from_feature_version_2_to_2");
+                        "runs_from_feature_version_1_to_3",
+                        "runs_from_feature_version_2_to_2",
+                        "runs_from_feature_version_2_to_3",
+                        "runs_from_feature_version_3_to_3");
     }
 
     @Test

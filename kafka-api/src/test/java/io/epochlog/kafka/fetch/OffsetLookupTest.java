@@ -123,8 +123,8 @@ class OffsetLookupTest {
         cluster.simulation.runForMs(20);
         TestClient consumer = cluster.connectClient(2);
         FetchResponseData.PartitionData fetched = consumer.fetchPartition(topic, Requests.createPosition(0, 9));
-        assertThat(fetched.errorCode()).isZero();
-        assertThat(fetched.highWatermark()).isEqualTo(6);
+        assertThat(fetched.errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
+        assertThat(fetched.highWatermark()).isEqualTo(-1);
         assertThat(Requests.listOffsets(fetched)).isEmpty();
         consumer.sendRequest(Requests.createListOffsets(topic, LATEST));
         assertThat(receiveOffset(consumer).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());

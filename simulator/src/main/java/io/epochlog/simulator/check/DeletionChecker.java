@@ -87,11 +87,15 @@ public final class DeletionChecker {
     /** Notes that a leader has committed its log up to the high watermark. */
     void recordCommit(PartitionLog log) {
         ObservedLog observed = getLog(log.getPartitionId());
-        for (EpochEntry entry : log.getEpochHistory().getEntries()) {
+        for (EpochEntry entry : log.getEpochHistory().getEntries().reversed()) {
             long endOffset = log.getEpochHistory()
                     .findEpochEnd(entry.epoch(), log.getLogEndOffset())
                     .offset();
+            boolean earlierEpochsRecorded = observed.committedEndsByEpoch.containsKey(entry.epoch());
             observed.committedEndsByEpoch.merge(entry.epoch(), Math.min(endOffset, log.getHighWatermark()), Math::max);
+            if (earlierEpochsRecorded) {
+                return;
+            }
         }
     }
 

@@ -31,8 +31,6 @@ final class PrunedEpochScenarioTest {
     private static final int B = Scenario.B;
     private static final int C = Scenario.C;
     private static final int EPOCH_COUNT = 100;
-    /** More than the lineage keeps while a replica is absent. */
-    private static final int ABSENT_EPOCH_COUNT = 1_300;
 
     private ClusterScenario scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
     private final int firstEpoch = scenario.getState().epoch();
@@ -94,13 +92,14 @@ final class PrunedEpochScenarioTest {
 
     @Test
     void forcedLeaderOlderThanTheLineageDropsItsUncommittedTail() throws IOException {
+        startWithShortLineage();
         scenario.partitionNode(A, List.of(B, C));
         scenario.sendRecords(A, 4);
         scenario.awaitLog("1:[0,7)", A);
         scenario.getNode(A).kill();
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.awaitLeader(2, B);
-        List<LogPosition> removedEnds = runEpochs(B, ABSENT_EPOCH_COUNT);
+        List<LogPosition> removedEnds = runEpochs(B, EPOCH_COUNT);
 
         scenario.forceElection(3, A, B, C);
         scenario.recoverBrokers(B, C);
@@ -116,13 +115,14 @@ final class PrunedEpochScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void forcedLeaderOlderThanTheLineageDropsWhatAnEarlierElectionRemoved(boolean isPrunedBefore) throws IOException {
+        startWithShortLineage();
         runEpochs(A, isPrunedBefore ? EPOCH_COUNT : 0);
         long offset = scenario.getHighWatermark(A);
         scenario.getNode(C).kill();
         runEpochs(A, 2);
         scenario.forceElection(2, C, A, B);
         scenario.startBrokers(B);
-        runEpochs(C, ABSENT_EPOCH_COUNT);
+        runEpochs(C, EPOCH_COUNT);
 
         scenario.forceElection(3, A, B, C);
 
@@ -220,19 +220,23 @@ final class PrunedEpochScenarioTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void forcedLeaderOlderThanTheLineageKeepsItsCommittedRecords() {
-        assertThat(Scenario.runSetUp(() -> forceReplicaAfterEpochs(ABSENT_EPOCH_COUNT)))
+        assertThat(Scenario.runSetUp(() -> {
+                    startWithShortLineage();
+                    return forceReplicaAfterEpochs(EPOCH_COUNT);
+                }))
                 .isEqualTo(5);
     }
 
     @Test
     void electedLeaderOlderThanTheLineageKeepsRecordsAboveItsHighWatermark() {
+        startWithShortLineage();
         scenario.commitRecords(A, 2);
         scenario.getNode(B).losePower();
         scenario.waitUntil(() -> scenario.getState().isr().size() == 2);
         scenario.getNode(C).losePower();
         scenario.getNode(A).losePower();
         scenario.forceElection(2, B, A, C);
-        for (int count = 0; count < ABSENT_EPOCH_COUNT; count++) {
+        for (int count = 0; count < EPOCH_COUNT; count++) {
             int epoch = requestNextEpoch(B);
             scenario.waitUntil(() -> scenario.getState().lastStart().epoch() > epoch);
         }
@@ -247,14 +251,11 @@ final class PrunedEpochScenarioTest {
 
     @Test
     void runningBrokerDeletesATopicThatASnapshotOmits() {
-        NodeSettings base = NodeSettings.FIXED_LEADERS;
-        ControllerSettings withoutDeltas =
-                base.controller().withDistribution(new ControllerSettings.Distribution(100, 1, 32));
-        scenario = new ClusterScenario(
+        startCluster(
                 3,
-                List.of(List.of(A, B, C)),
-                new NodeSettings(base.storage(), base.replication(), base.kafkaApi(), withoutDeltas, base.raft()),
-                Map.of());
+                NodeSettings.FIXED_LEADERS
+                        .controller()
+                        .withDistribution(new ControllerSettings.Distribution(100, 1, 32)));
         UUID topicId = TopicIds.generateId(scenario.getImage(), new SplittableRandom(1));
         scenario.callController(
                 A,
@@ -271,6 +272,25 @@ final class PrunedEpochScenarioTest {
         scenario.runForMs(10_000);
 
         assertThat(scenario.findLog(C, new PartitionId(topicId, 0))).isNull();
+    }
+
+    /** Replaces the cluster by one whose lineage keeps only 64 epochs while a replica is absent. */
+    private void startWithShortLineage() {
+        startCluster(
+                5,
+                NodeSettings.FIXED_LEADERS
+                        .controller()
+                        .withLimits(new ControllerSettings.StateLimits(4, 1_000, 100, 1_000, 1_000)));
+        commitFirstRecords();
+    }
+
+    private void startCluster(int brokerCount, ControllerSettings controller) {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        scenario = new ClusterScenario(
+                brokerCount,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(base.storage(), base.replication(), base.kafkaApi(), controller, base.raft()),
+                Map.of());
     }
 
     /** Returns the log end of a forced leader that held five committed records, two of them above its high watermark. */
