@@ -341,10 +341,23 @@ final class FaultInjector {
         SimulatedDisk.Snapshot snapshot = diskSnapshots.get(node.getNodeId());
         if (snapshot == null || random.nextInt(3) == 0) {
             diskSnapshots.put(node.getNodeId(), node.getDisk().captureSnapshot());
+            if (random.nextBoolean()) {
+                new FileFaults(cluster, node).copyRunningDirectory(backup -> {
+                    diskSnapshots.put(node.getNodeId(), backup);
+                    if (active && node.getNodeId() == faultyBrokerId && random.nextBoolean()) {
+                        restoreDisk(node, backup);
+                    }
+                });
+            }
         } else {
-            node.losePower();
-            node.getDisk().restoreSnapshot(snapshot);
+            restoreDisk(node, snapshot);
         }
+    }
+
+    private void restoreDisk(SimulatedNode node, SimulatedDisk.Snapshot snapshot) {
+        cluster.getTimeline().recordEvent(null, "restoring the disk of node=" + node.getNodeId());
+        node.losePower();
+        node.getDisk().restoreSnapshot(snapshot);
     }
 
     private void reassignPartition() {

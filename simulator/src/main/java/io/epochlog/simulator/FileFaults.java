@@ -3,10 +3,18 @@ package io.epochlog.simulator;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
 
 /** The faults that hit whole files of one node. */
 record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
+    private static final int COPY_STEP_COUNT = 3;
+    private static final int MAX_COPY_STEP_MS = 600;
+
     /** Deletes a WAL file, a copy of the manifest, or a directory under a running broker. */
     void deleteRandomPath() {
         if (cluster.findBroker(node.getNodeId()) == null) {
@@ -26,6 +34,47 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
                 : List.of("identity", "manifest.0");
         node.kill();
         node.getDisk().getReadFaults().addUnreadableRange(pickPath("EIO on", paths), 0, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Copies a running broker's directory in several steps, in a random order of its files or of its top-level entries. The
+     * copy is abandoned if the process ends meanwhile.
+     */
+    void copyRunningDirectory(Consumer<SimulatedDisk.Snapshot> callback) {
+        SimulatedBroker broker = cluster.findBroker(node.getNodeId());
+        if (broker == null) {
+            return;
+        }
+        RandomGenerator random = cluster.getSimulation().getRandom();
+        boolean groupsByDirectory = random.nextBoolean();
+        Map<String, Integer> stepsByName = new HashMap<>();
+        ToIntFunction<String> stepByPath = path -> stepsByName.computeIfAbsent(
+                groupsByDirectory ? path.split("/", -1)[0] : path, _ -> random.nextInt(COPY_STEP_COUNT));
+        scheduleCopyStep(broker, node.getDisk().captureSnapshot(), 1, stepByPath, callback);
+    }
+
+    private void scheduleCopyStep(
+            SimulatedBroker broker,
+            SimulatedDisk.Snapshot backup,
+            int step,
+            ToIntFunction<String> stepByPath,
+            Consumer<SimulatedDisk.Snapshot> callback) {
+        if (step == COPY_STEP_COUNT) {
+            cluster.getTimeline().recordEvent(null, "copied the files of running node=" + node.getNodeId());
+            callback.accept(backup);
+            return;
+        }
+        cluster.getSimulation().scheduleMs(cluster.getSimulation().getRandom().nextInt(MAX_COPY_STEP_MS), () -> {
+            if (node.isRunning() && broker.equals(cluster.findBroker(node.getNodeId()))) {
+                scheduleCopyStep(
+                        broker,
+                        backup.replaceFiles(
+                                node.getDisk().captureSnapshot(), path -> stepByPath.applyAsInt(path) == step),
+                        step + 1,
+                        stepByPath,
+                        callback);
+            }
+        });
     }
 
     private String pickPath(String action, List<String> paths) {

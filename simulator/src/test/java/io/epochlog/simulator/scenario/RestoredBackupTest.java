@@ -1,0 +1,107 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.storage.AdoptionSettings;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A broker whose directory was copied file by file while it ran is in sync only once it holds the records. */
+final class RestoredBackupTest {
+    private static final NodeSettings DEFAULTS = NodeSettings.FIXED_LEADERS;
+
+    private final ClusterScenario scenario = new ClusterScenario(
+            3,
+            List.of(List.of(A, B, C)),
+            new NodeSettings(
+                    DEFAULTS.storage().withSegmentSizes(1 << 20, 1024).withAdoption(AdoptionSettings.TINY),
+                    DEFAULTS.replication(),
+                    DEFAULTS.kafkaApi(),
+                    DEFAULTS.controller(),
+                    DEFAULTS.raft()),
+            Map.of());
+    private final SimulatedDisk disk = scenario.getNode(B).getDisk();
+
+    /** The WAL is current, so the controller does not take the disk for an old one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"logs/.*", ".*\\.segment", ".*\\.extent"})
+    void filesThatAreOlderThanTheManifestAreRepairedBeforeTheReplicaJoins(String olderPathPattern) {
+        commitBatches(50);
+        SimulatedDisk.Snapshot earlier = disk.captureSnapshot();
+        scenario.getNode(C).kill();
+        commitBatches(50);
+        assertThat(disk.listFiles("logs/")).anyMatch(path -> path.matches(olderPathPattern));
+        scenario.getNode(B).kill();
+        disk.restoreSnapshot(disk.captureSnapshot().replaceFiles(earlier, path -> path.matches(olderPathPattern)));
+
+        assertReplicaIsCompleteWhenItJoins();
+    }
+
+    /** A copy that overtakes the broker's writes to preallocated blocks has zeros between intact chunks. */
+    @Test
+    void holeInsideASegmentOfAnOldDiskIsRepairedBeforeTheReplicaJoins() throws IOException {
+        commitBatches(50);
+        SimulatedDisk.Snapshot backup = disk.captureSnapshot();
+        scenario.getNode(C).kill();
+        commitBatches(50);
+        scenario.runForMs(1_000);
+        scenario.getNode(B).kill();
+        disk.restoreSnapshot(backup);
+        eraseSecondChunk(disk);
+
+        assertReplicaIsCompleteWhenItJoins();
+    }
+
+    @Test
+    void replicaJoinsIfNoReplicaHasTheMissingRecords() {
+        commitBatches(50);
+        for (int brokerId : List.of(A, B, C)) {
+            scenario.getNode(brokerId).kill();
+            SimulatedDisk brokerDisk = scenario.getNode(brokerId).getDisk();
+            brokerDisk.listFiles("logs/extents").forEach(brokerDisk::deleteTree);
+        }
+
+        scenario.recoverBrokers(A, B, C);
+
+        assertThat(scenario.cluster.getCount("storage_damage_detections_total")).isPositive();
+        scenario.commitRecords(scenario.getLeaderId(), 10);
+    }
+
+    private void assertReplicaIsCompleteWhenItJoins() {
+        scenario.startBrokers(B);
+        scenario.waitUntil(() -> scenario.getState()
+                .isr()
+                .contains(scenario.getBroker(B).node().getController().getIdentity()));
+        scenario.getNode(A).kill();
+
+        assertThat(scenario.readBatches(B)).hasSize(100);
+    }
+
+    private static void eraseSecondChunk(SimulatedDisk disk) throws IOException {
+        String path = disk.listFiles("logs/" + Scenario.PARTITION_ID).stream()
+                .filter(candidate -> candidate.endsWith(".segment"))
+                .findFirst()
+                .orElseThrow();
+        try (DiskFile file = disk.open(path)) {
+            file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), Disk.BLOCK_SIZE);
+        }
+    }
+
+    private void commitBatches(int batchCount) {
+        for (int index = 0; index < batchCount; index++) {
+            scenario.commitRecords(A, 50);
+        }
+    }
+}
