@@ -1,9 +1,12 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.PeerService;
@@ -30,7 +33,8 @@ public final class AssignedRepairPeers implements RepairPeers {
         this.controller = controller;
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
-            RepairResponder responder = new RepairResponder(connection, localSource, runtime.loop());
+            RepairResponder responder =
+                    new RepairResponder(connection, localSource, runtime.loop(), this::isLogComplete);
             runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
             return responder;
         });
@@ -66,7 +70,8 @@ public final class AssignedRepairPeers implements RepairPeers {
     /**
      * Only a leader must, because it cannot replicate past the batch; its followers then truncate (R6). After a restart the
      * high watermark is too low, so the leader needs more evidence that the batch is uncommitted: its epoch has committed,
-     * or a member of the recorded ISR lacks the batch, or an operator has since accepted a loss by forcing an election.
+     * a member of the recorded ISR or every other replica lacks the batch, or an operator has accepted a loss by forcing this
+     * leader's election. A recovered ISR can be outdated (R16).
      */
     @Override
     public boolean mustDiscardSuffix(PartitionId partitionId, int batchEpoch, List<Integer> lackingBrokerIds) {
@@ -75,8 +80,46 @@ public final class AssignedRepairPeers implements RepairPeers {
         return leader != null
                 && state != null
                 && (leader.isEpochCommitted()
-                        || lackingBrokerIds.stream().anyMatch(brokerId -> state.findIsrMember(brokerId) != null)
-                        || (batchEpoch < state.lastForcedEpoch() && !lackingBrokerIds.isEmpty()));
+                        || lackingBrokerIds.stream()
+                                .map(state::findIsrMember)
+                                .anyMatch(member ->
+                                        member != null && !Generations.isRecoveredIncarnation(member.incarnation()))
+                        || includesAllPeers(partitionId, lackingBrokerIds)
+                        || (batchEpoch < state.epoch()
+                                && state.epoch() == state.lastForcedEpoch()
+                                && hasLivePeer(state)));
+    }
+
+    /**
+     * Feature version 1 did not record that a topic had a retention limit. Without a cause in the metadata, a follower
+     * therefore follows its leader's deletion once every replica lacks the batch, which a wrong log start cannot cause.
+     */
+    @Override
+    public boolean mayAdvanceLogStart(
+            PartitionId partitionId, long offset, int sourceId, List<Integer> askedBrokerIds) {
+        Topic topic = controller.getImage().findTopic(partitionId.topicId());
+        PartitionState state = controller.getImage().findPartition(partitionId);
+        if (topic == null || state == null || !replicas.isServing()) {
+            return false;
+        }
+        BrokerIncarnation leader = state.leader();
+        if (leader != null && leader.brokerId() == sourceId && includesAllPeers(partitionId, askedBrokerIds)) {
+            return true;
+        }
+        // Only a leader is certain to hold the copies that replace the deleted commits of an offsets log.
+        return topic.isInternal()
+                ? replicas.findLeader(partitionId) != null
+                : topic.config().mayHaveExpiredRecords() || offset <= state.minLogStartOffset();
+    }
+
+    /** R8: a log that has lost data may have held any batch. Only a registration shows whether the disk is an old one. */
+    private boolean isLogComplete(PartitionId partitionId) {
+        return replicas.isServing() && !controller.isLogLost(partitionId);
+    }
+
+    private boolean hasLivePeer(PartitionState state) {
+        return streamPeerIds(state)
+                .anyMatch(brokerId -> isLive(controller.getImage().findBroker(brokerId)));
     }
 
     private static boolean isLive(@Nullable BrokerState broker) {

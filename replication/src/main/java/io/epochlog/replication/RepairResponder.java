@@ -9,9 +9,11 @@ import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.storage.ProducerBlocksRequest;
+import io.epochlog.storage.RangeCopy;
 import io.epochlog.storage.RangeRequest;
 import io.epochlog.storage.RepairSource;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 
 /** R14: answers the one request of a repair connection from the local store, whatever this replica's role. State thread. */
 final class RepairResponder implements PeerListener {
@@ -21,10 +23,13 @@ final class RepairResponder implements PeerListener {
     private final PeerConnection connection;
     private final RepairSource source;
     private final EventLoop loop;
+    private final Predicate<PartitionId> completeLogs;
     private boolean requested;
     private boolean completed;
 
-    RepairResponder(PeerConnection connection, RepairSource source, EventLoop loop) {
+    RepairResponder(
+            PeerConnection connection, RepairSource source, EventLoop loop, Predicate<PartitionId> completeLogs) {
+        this.completeLogs = completeLogs;
         this.loop = loop;
         this.connection = connection;
         this.source = source;
@@ -37,8 +42,7 @@ final class RepairResponder implements PeerListener {
         }
         requested = true;
         switch (connection.decodeMessage(RepairRequest.CODEC, bytes)) {
-            case RepairRequest.ReadRange(RangeRequest request) ->
-                source.readRange(request, copy -> sendResponse(new RepairResponse(copy, null, null)));
+            case RepairRequest.ReadRange(RangeRequest request) -> answerRangeRequest(request);
             case RepairRequest.ReadSnapshot(PartitionId partitionId, long logStartOffset) -> {
                 scheduleHeartbeat();
                 source.readSnapshot(
@@ -57,6 +61,17 @@ final class RepairResponder implements PeerListener {
     void closeConnection() {
         completed = true;
         connection.close();
+    }
+
+    /** The requester takes a batch that is not in this log for uncommitted, so a log that has lost data never says that. */
+    private void answerRangeRequest(RangeRequest request) {
+        boolean complete = completeLogs.test(request.partitionId());
+        source.readRange(request, copy -> {
+            RangeCopy answer = copy == null || copy.inLog() || complete
+                    ? copy
+                    : new RangeCopy(true, copy.examinedEndOffset(), copy.batches());
+            sendResponse(new RepairResponse(answer, null, null));
+        });
     }
 
     /** The export of a large snapshot takes longer than the requester's timeout. */

@@ -117,7 +117,7 @@ final class BatchSelection {
                         && other.evidence().compareTo(batch.evidence()) <= 0);
     }
 
-    private static @Nullable BatchCopy findOverlappingBatch(BatchCopy batch, NavigableMap<Long, BatchCopy> batches) {
+    static @Nullable BatchCopy findOverlappingBatch(BatchCopy batch, NavigableMap<Long, BatchCopy> batches) {
         Map.Entry<Long, BatchCopy> entry = batches.lowerEntry(batch.getEndOffset());
         return entry != null && entry.getValue().getEndOffset() > batch.getBaseOffset() ? entry.getValue() : null;
     }

@@ -195,7 +195,8 @@ final class CheckpointJob {
         List<ReleasedSegment> segments = previous.releasedSegments();
         int deletedCount = 0;
         while (deletedCount < segments.size()
-                && !context.disk().exists(segments.get(deletedCount).getPath())) {
+                && !FileIo.isAccessible(
+                        context.disk(), segments.get(deletedCount).getPath())) {
             deletedCount++;
         }
         return segments.subList(deletedCount, segments.size());

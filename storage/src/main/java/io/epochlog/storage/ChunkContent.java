@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,5 +32,24 @@ record ChunkContent(ByteBuffer bytes, boolean referenced, List<AppendTime> appen
             references.add(BatchReference.readFrom(bytes, position));
         }
         return references;
+    }
+
+    /** Compares the leader epochs of the batches in the segment's range with {@link StoredLog#batchEpochs}, as far as those reach. */
+    void verifyEpochs(PartitionId partitionId, Segment segment, List<EpochEntry> batchEpochs)
+            throws DamagedDataException {
+        for (int position = getFirstPosition(); hasBatchAt(position); position = getNextPosition(position)) {
+            long offset = BatchHeader.getBaseOffset(bytes, position);
+            int epoch = BatchHeader.getLeaderEpoch(bytes, position);
+            int count = Search.countPrefix(
+                    batchEpochs.size(), index -> batchEpochs.get(index).startOffset() <= offset);
+            if (count > 0
+                    && offset >= segment.baseOffset()
+                    && offset < segment.endOffset()
+                    && epoch != batchEpochs.get(count - 1).epoch()) {
+                throw new DamagedDataException("the batch at offset=" + offset + " in path="
+                        + segment.getPath(partitionId) + " has epoch=" + epoch + " instead of expectedEpoch="
+                        + batchEpochs.get(count - 1).epoch());
+            }
+        }
     }
 }

@@ -31,12 +31,38 @@ final class ChunkReader {
 
     ChunkContent readChunk(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk)
             throws DamagedDataException {
+        return verifyChunk(
+                partitionId,
+                segment,
+                chunk,
+                readRange(segment.getPath(partitionId), chunk.position(), chunk.sizeBytes()));
+    }
+
+    /**
+     * Returns the content at the start of {@code bytes} if it is what {@code chunk} describes. The checksum alone also accepts
+     * the file of the same name from another replica or a backup.
+     */
+    static ChunkContent verifyChunk(
+            PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk, ByteBuffer bytes)
+            throws DamagedDataException {
         String path = segment.getPath(partitionId);
-        return SegmentChunks.verifyChunk(
-                readRange(path, chunk.position(), chunk.sizeBytes()),
-                segment.getChecksumSalt(partitionId),
-                path,
-                chunk.position());
+        ChunkContent content =
+                SegmentChunks.verifyChunk(bytes, segment.getChecksumSalt(partitionId), path, chunk.position());
+        SegmentIndex.Entry actual = createEntry(chunk.position(), bytes, content);
+        if (!actual.dropProducerFields().equals(chunk.dropProducerFields())) {
+            throw new DamagedDataException("the chunk at position=" + chunk.position() + " of path=" + path
+                    + ", with baseOffset=" + actual.baseOffset() + " and endOffset=" + actual.endOffset()
+                    + ", does not match its index entry");
+        }
+        return content;
+    }
+
+    private static SegmentIndex.Entry createEntry(int position, ByteBuffer chunk, ChunkContent content) {
+        long appendTimeMs = content.appendTimes().isEmpty()
+                ? 0
+                : content.appendTimes().getLast().timeMs();
+        int chunkSize = SegmentChunks.getChunkSize(SegmentChunks.readPayloadBytes(chunk));
+        return SegmentIndex.describeChunk(position, chunkSize, content, appendTimeMs, new WireWriter(0));
     }
 
     /**
@@ -91,11 +117,7 @@ final class ChunkReader {
             if (chunkSize > Disk.BLOCK_SIZE) {
                 chunk = FileIo.readOpenFile(file, path, buffer.reserveBytes(chunkSize), position);
             }
-            ChunkContent content = SegmentChunks.verifyChunk(chunk, salt, path, position);
-            long appendTimeMs = content.appendTimes().isEmpty()
-                    ? 0
-                    : content.appendTimes().getLast().timeMs();
-            return SegmentIndex.describeChunk(position, chunkSize, content, appendTimeMs, new WireWriter(0));
+            return createEntry(position, chunk, SegmentChunks.verifyChunk(chunk, salt, path, position));
         } catch (DamagedDataException e) {
             return null;
         }

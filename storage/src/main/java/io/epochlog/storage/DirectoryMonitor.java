@@ -1,9 +1,11 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.MediaErrors;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,9 @@ final class DirectoryMonitor {
     private final Supplier<DirectoryIdentity> identitySource;
     private final Disk disk;
     private boolean checking;
+
+    /** Since when the root of the directory has been unreadable, or -1. */
+    private long unreadableSinceMs = -1;
 
     /** Confined to the WAL thread. */
     private boolean failing;
@@ -43,6 +48,7 @@ final class DirectoryMonitor {
         long checkpointedAddress = journal.getCache().getCheckpointedAddress();
         List<String> checkpointPaths = journal.getCheckpointer().listSettledPaths();
         context.threads().getWalThread().execute(() -> {
+            boolean unreadable = isRootUnreadable();
             try {
                 restoreDirectories();
                 journal.getWal().getFiles().restoreLostFiles(view, checkpointedAddress, this::reportLoss);
@@ -55,7 +61,33 @@ final class DirectoryMonitor {
                 }
                 failing = true;
             }
-            context.loop().execute(() -> checking = false);
+            context.loop().execute(() -> completeCheck(unreadable));
+        });
+    }
+
+    /** Returns for how long the file system has been failing every lookup, or 0. */
+    long getFailureDurationMs() {
+        return unreadableSinceMs < 0 ? 0 : context.loop().getMonotonicMs() - unreadableSinceMs;
+    }
+
+    private void completeCheck(boolean unreadable) {
+        checking = false;
+        if (!unreadable) {
+            unreadableSinceMs = -1;
+        } else if (unreadableSinceMs < 0) {
+            unreadableSinceMs = context.loop().getMonotonicMs();
+        }
+    }
+
+    /** One bad inode does not count, since the broker can serve without that file. */
+    private boolean isRootUnreadable() {
+        return Stream.of(DataDirectory.IDENTITY, IdentityFiles.COPY_PATH).allMatch(path -> {
+            try {
+                FileIo.getFileSize(disk, path);
+                return false;
+            } catch (IOException e) {
+                return MediaErrors.isMediaError(e);
+            }
         });
     }
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tracks whether free space is below the reserve. Checks after writes and while full, never when idle. State thread. */
+/** Tracks whether free space is below the reserve. Checks after writes, while full and on request. State thread. */
 final class DiskSpaceMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceMonitor.class);
     private static final int CHECKS_PER_RESERVE = 32;
@@ -16,6 +16,7 @@ final class DiskSpaceMonitor {
     private long usableBytes;
     private long nextCheckAddress;
     private long nextCheckMs;
+    private long lastCheckMs;
     private boolean checking;
 
     /** Blocks for the first check. */
@@ -48,6 +49,22 @@ final class DiskSpaceMonitor {
         }
     }
 
+    /** Another program can fill the disk of an idle broker. */
+    void requestCheck() {
+        if (!checking) {
+            startCheck();
+        }
+    }
+
+    /** Returns for how long the check of a full disk is overdue. It runs on the WAL thread, so a write that hangs delays it. */
+    long getCheckDelayMs() {
+        return Math.max(
+                0,
+                context.loop().getMonotonicMs()
+                        - lastCheckMs
+                        - context.settings().retryDelayMs());
+    }
+
     private void startCheck() {
         checking = true;
         context.writeWithRetry(context.threads().getWalThread(), context.disk()::getUsableBytes, this::completeCheck);
@@ -56,6 +73,7 @@ final class DiskSpaceMonitor {
     private void completeCheck(long measuredBytes) {
         boolean wasFull = isDiskFull();
         usableBytes = measuredBytes;
+        lastCheckMs = context.loop().getMonotonicMs();
         checking = isDiskFull();
         if (isDiskFull()) {
             context.loop().scheduleMs(context.settings().retryDelayMs(), this::startCheck);

@@ -55,6 +55,19 @@ final class ExtentReader {
         }
     }
 
+    /** Returns whether the extent has the batch's header at the position that {@code reference} names. */
+    boolean hasBatchHeader(BatchReference reference) {
+        int blockOffset = reference.position() % Disk.BLOCK_SIZE;
+        ByteBuffer blocks = buffer.reserveBytes((int) FileIo.alignUp((long) blockOffset + BatchHeader.SIZE_BYTES));
+        try {
+            FileIo.readRange(disk, getPath(reference), true, blocks, (long) reference.position() - blockOffset);
+        } catch (DamagedDataException _) {
+            return false;
+        }
+        return blocks.limit() >= blockOffset + BatchHeader.SIZE_BYTES
+                && blocks.slice(blockOffset, BatchHeader.SIZE_BYTES).equals(reference.header());
+    }
+
     private void readExtent(List<BatchReference> references, BatchVisitor visitor) throws DamagedDataException {
         String path = getPath(references.getFirst());
         try (DiskFile file = FileIo.openExisting(disk, path, true)) {

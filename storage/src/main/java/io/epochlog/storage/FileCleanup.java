@@ -60,13 +60,16 @@ final class FileCleanup {
 
     /**
      * Another log can keep an extent forever, so the whole blocks of a released batch are freed at once. Each batch has
-     * one reference, so nothing else reads them.
+     * one reference, so nothing else reads them. The references in a file from another replica or a backup can name the
+     * blocks of other logs, so each is verified first.
      */
     static void discardBatches(StoreContext context, List<BatchReference> references) {
+        ExtentReader reader =
+                context.threads().getMaintenanceWorker().segmentReader().getExtentReader();
         for (BatchReference reference : references) {
             long startPosition = FileIo.alignUp(reference.position());
             long length = (reference.getEndPosition() & -Disk.BLOCK_SIZE) - startPosition;
-            if (length > 0) {
+            if (length > 0 && reader.hasBatchHeader(reference)) {
                 context.disk().discardRange(Extent.getPath(reference.extentId()), startPosition, length);
                 context.metrics().discardedBytes.add(length);
             }

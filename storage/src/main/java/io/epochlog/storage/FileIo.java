@@ -174,6 +174,18 @@ public final class FileIo {
         }
     }
 
+    /** Returns false also if the inode is unreadable, since such a file can be neither read, moved nor deleted. */
+    static boolean isAccessible(Disk disk, String path) throws IOException {
+        try {
+            return disk.exists(path);
+        } catch (IOException e) {
+            if (MediaErrors.isMediaError(e)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
     /** Returns -1 if the file is absent. */
     static long getFileSize(Disk disk, String path) throws IOException {
         if (!disk.exists(path)) {

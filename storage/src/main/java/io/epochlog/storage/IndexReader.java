@@ -176,12 +176,28 @@ final class IndexReader {
         }
         if (builder != null) {
             saveRebuiltPart(path, builder::writeTo);
-        } else if (entries.stream().noneMatch(SegmentIndex.Entry::isUnreadable)) {
+        } else if (entries.stream().noneMatch(SegmentIndex.Entry::isUnreadable)
+                || !coversOffsets(segment, page, entries)) {
             throw new DamagedDataException("path=" + segment.getPath(partitionId) + " has other chunks from position="
                             + page.start().chunkPosition() + " than were synced")
                     .locateIn(segment, page.start().offset(), page.end().offset());
         }
         return entries;
+    }
+
+    /** With an unreadable entry the page's checksum verifies nothing, so the offsets must at least be those of the page. */
+    private static boolean coversOffsets(Segment segment, IndexPage page, List<SegmentIndex.Entry> entries) {
+        long offset = entries.getFirst().baseOffset();
+        if (offset > Math.max(page.start().offset(), segment.baseOffset())) {
+            return false;
+        }
+        for (SegmentIndex.Entry entry : entries) {
+            if (entry.baseOffset() != offset || entry.endOffset() <= offset) {
+                return false;
+            }
+            offset = entry.endOffset();
+        }
+        return offset >= Math.min(page.end().offset(), segment.endOffset());
     }
 
     private List<SegmentIndex.Entry> completePage(

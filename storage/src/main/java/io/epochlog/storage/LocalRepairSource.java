@@ -14,7 +14,9 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
         long startOffset = request.range().startOffset();
         long requestedEndOffset = request.range().endOffset();
         if (log == null || !holdsSameBatch(log, request)) {
-            deliverResult(new RangeCopy(false, requestedEndOffset, List.of()), callback);
+            // The history of deleted records can be pruned, and then is no evidence that the log never had the batch.
+            boolean deleted = log != null && startOffset < log.getLogStartOffset();
+            deliverResult(new RangeCopy(deleted, requestedEndOffset, List.of()), callback);
             return;
         }
         long epochEndOffset = log.getHistory()
@@ -28,7 +30,10 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
             long examinedEndOffset = startOffset >= endOffset
                     ? requestedEndOffset
                     : storedLog.start().offset();
-            deliverResult(new RangeCopy(true, examinedEndOffset, List.of()), callback);
+            long deletedEndOffset = Math.min(
+                    Math.min(requestedEndOffset, epochEndOffset),
+                    storedLog.start().offset());
+            deliverResult(new RangeCopy(true, examinedEndOffset, List.of(), deletedEndOffset), callback);
             return;
         }
         ByteBuffer cached =
@@ -84,12 +89,11 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
 
     private void readStoredRange(LogState log, OffsetRange range, Consumer<@Nullable RangeCopy> callback) {
         long generation = log.getGeneration();
-        Segment segment =
-                log.getStoredLog().listSegmentsFrom(range.startOffset()).getFirst();
+        StoredLog storedLog = log.getStoredLog();
         context.readInBackground(
                 log.getPartitionId(),
                 ReadPriority.REBUILD,
-                reader -> new SegmentSalvage(reader, log.getPartitionId(), segment, range).readBatches(),
+                reader -> new SegmentSalvage(reader, log.getPartitionId(), storedLog, range).readBatches(),
                 result -> {
                     if (generation != log.getGeneration()) {
                         callback.accept(null);

@@ -15,6 +15,9 @@ final class LogDamage {
 
     final OffsetRangeSet ranges = new OffsetRangeSet();
 
+    /** The offsets that an {@link ExtentSearch} has not found. */
+    final OffsetRangeSet searchedRanges = new OffsetRangeSet();
+
     /** Whether a producer snapshot is damaged, or a part of a segment below the log start. */
     boolean prefixDamaged;
 
@@ -49,6 +52,11 @@ final class LogDamage {
     /** Returns whether the last repair left damage behind and changed nothing. */
     boolean isStalled() {
         return retryDelayMs > 0;
+    }
+
+    /** Makes the next delay the shortest one. */
+    void restartBackoff() {
+        retryDelayMs = Math.min(retryDelayMs, MIN_RETRY_DELAY_MS / 2);
     }
 
     long getDueMs() {

@@ -57,7 +57,7 @@ final class LogFileCheck {
         // A repair writes new files inside the log.
         segments.stream().max(Comparator.comparingLong(Segment::fileId)).ifPresent(newestSegments::add);
         for (Segment segment : newestSegments) {
-            SegmentInspector inspector = new SegmentInspector(reader, partitionId, segment);
+            SegmentInspector inspector = new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs());
             if (!inspector.hasAllFiles()) {
                 throw new DamagedDataException("path=" + segment.getPath(partitionId) + " is short or lacks an extent");
             }
@@ -90,7 +90,8 @@ final class LogFileCheck {
         context.readInBackground(
                 partitionId,
                 ReadPriority.REBUILD,
-                reader -> new SegmentInspector(reader, partitionId, segments.getFirst()).verifyChunks(offset),
+                reader -> new SegmentInspector(reader, partitionId, segments.getFirst(), storedLog.batchEpochs())
+                        .verifyChunks(offset),
                 intact -> verifyChunks(intact.endOffset()),
                 damage -> {
                     if (generation != log.getGeneration()) {

@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.disk.MediaErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One log's part of a checkpoint: appends its cached batches to segments, drops expired segments and renews producer
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to one writer thread; blocks.
  */
 final class LogFlush {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFlush.class);
 
     private static final int MAX_SNAPSHOT_INTERVAL_FACTOR = 16;
 
@@ -211,10 +215,26 @@ final class LogFlush {
 
     /** Writes batches from {@code firstIndex} on to one segment, and returns the index of the first that remains. */
     private int appendToSegment(SegmentAppender.Source source, int firstIndex) throws IOException {
-        boolean extending = policy.canExtendLastSegment(log, image.logStartOffset());
-        if (!extending && !log.segments().isEmpty()) {
-            sealSegment(log.segments().getLast());
+        try {
+            if (policy.canExtendLastSegment(log, image.logStartOffset())) {
+                return writeBatches(source, firstIndex, true);
+            }
+            if (!log.segments().isEmpty()) {
+                sealSegment(log.segments().getLast());
+            }
+        } catch (IOException e) {
+            if (!MediaErrors.isMediaError(e)) {
+                throw e;
+            }
+            LOG.warn(
+                    "Starting a new segment, because path={} cannot be written: {}",
+                    log.segments().getLast().getPath(partitionId),
+                    e.toString());
         }
+        return writeBatches(source, firstIndex, false);
+    }
+
+    private int writeBatches(SegmentAppender.Source source, int firstIndex, boolean extending) throws IOException {
         Segment segment = extending ? log.segments().getLast() : createSegment(source, firstIndex);
         prepareDirectory(segment);
         List<EpochEntry> epochs = new ArrayList<>(log.batchEpochs());

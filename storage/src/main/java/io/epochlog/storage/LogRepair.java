@@ -3,9 +3,12 @@ package io.epochlog.storage;
 import io.epochlog.metadata.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * R14: one attempt to repair a log. It verifies each marked range again, fetches the damaged parts, and hands the result to
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class LogRepair {
     /** Bounds the heap of an attempt. A larger range takes several, each of which becomes one segment. */
     static final int MAX_FETCHED_BYTES = 16 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
 
     private final RepairContext context;
     private final LogState log;
@@ -81,12 +86,14 @@ final class LogRepair {
     }
 
     private void verifyRange(long offset) {
+        List<EpochEntry> batchEpochs = log.getStoredLog().batchEpochs();
         Segment segment = log.getStoredLog().listSegmentsFrom(offset).getFirst();
         context.store()
                 .readInBackground(
                         log.getPartitionId(),
                         ReadPriority.REBUILD,
-                        reader -> new SegmentInspector(reader, log.getPartitionId(), segment).verifyChunks(offset),
+                        reader -> new SegmentInspector(reader, log.getPartitionId(), segment, batchEpochs)
+                                .verifyChunks(offset),
                         intact -> {
                             if (!isCanceled()) {
                                 damage.ranges.removeRange(offset, intact.endOffset());
@@ -120,6 +127,81 @@ final class LogRepair {
 
     private void handleFetch(RangeRequest request, RangeFetch.Result result) {
         result.silentBrokerIds().forEach(damage.responsiveBrokerIds::remove);
+        long lostOffset = result.firstLostOffset();
+        if (isCanceled() || lostOffset != request.range().startOffset()) {
+            addBatches(request, result);
+        } else if (tryAdvanceLogStart(result)) {
+            repairNextRange();
+        } else {
+            searchExtents(request, result);
+        }
+    }
+
+    /**
+     * Deletion evidence: a replica with the same history has deleted these committed records, and no live replica has the
+     * first of them. A replica that has missed an expiry would otherwise block its readers for good.
+     */
+    private boolean tryAdvanceLogStart(RangeFetch.Result result) {
+        for (Map.Entry<Integer, Long> deletion : result.deletedEndOffsets().entrySet()) {
+            long offset = Math.min(deletion.getValue(), result.endOffset());
+            if (offset > Math.max(result.firstLostOffset(), log.getLogStartOffset())
+                    && context.peers().mayAdvanceLogStart(log.getPartitionId(), offset, deletion.getKey(), brokerIds)) {
+                LOG.warn(
+                        "Deleting the records of partition={} below offset={}: some are damaged, and brokerId={} has deleted them",
+                        log.getPartitionId(),
+                        offset,
+                        deletion.getKey());
+                context.journal()
+                        .applyEntry(new WalEntry.AdvanceLogStart(
+                                log.getPartitionId(), offset, Math.max(offset, log.getHighWatermark())));
+                context.journal().getCheckpointer().requestCleanup();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The last resort, which can read many extents. It is not repeated for a range in which it has found nothing. */
+    private void searchExtents(RangeRequest request, RangeFetch.Result result) {
+        long startOffset = request.range().startOffset();
+        StoredLog storedLog = log.getStoredLog();
+        if (damage.searchedRanges.containsOffset(startOffset)
+                || startOffset < storedLog.start().offset()
+                || !storedLog.listSegmentsFrom(startOffset).getFirst().hasExtents()) {
+            addBatches(request, result);
+            return;
+        }
+        long endOffset = result.batches().isEmpty()
+                ? result.endOffset()
+                : result.batches().getFirst().getBaseOffset();
+        RangeRequest lostRange = new RangeRequest(
+                request.partitionId(), new OffsetRange(startOffset, endOffset), request.epoch(), request.committed());
+        context.store()
+                .readInBackground(
+                        log.getPartitionId(),
+                        ReadPriority.SCRUB,
+                        reader -> new ExtentSearch(reader, storedLog, lostRange).findBatches(),
+                        found -> {
+                            if (found.isEmpty()) {
+                                damage.searchedRanges.addRange(startOffset, endOffset);
+                                addBatches(request, result);
+                            } else {
+                                addBatches(
+                                        request,
+                                        new RangeFetch.Result(
+                                                found,
+                                                found.getLast().getEndOffset(),
+                                                -1,
+                                                List.of(),
+                                                List.of(),
+                                                Map.of()));
+                            }
+                        },
+                        _ -> addBatches(request, result),
+                        null);
+    }
+
+    private void addBatches(RangeRequest request, RangeFetch.Result result) {
         batches.addAll(result.batches());
         result.batches().forEach(batch -> fetchedBytes += batch.bytes().limit());
         nextOffset = result.endOffset();
@@ -128,6 +210,7 @@ final class LogRepair {
                 && result.firstLostOffset() == request.range().startOffset()
                 && result.firstLostOffset() >= log.getHighWatermark()
                 && !context.journal().getState().isDamaged(log.getPartitionId())
+                && brokerIds.equals(context.peers().listLivePeers(log.getPartitionId()))
                 && context.peers()
                         .mustDiscardSuffix(log.getPartitionId(), request.epoch(), result.lackingBrokerIds())) {
             damage.discardedBatch = new LogPosition(request.epoch(), result.firstLostOffset());

@@ -87,12 +87,12 @@ final class LostSegmentMonitor {
 
     private static List<DamagedDataException> listLosses(SegmentReader reader, PartitionId partitionId, StoredLog log) {
         List<DamagedDataException> losses = new ArrayList<>();
-        if (!isLost(reader, partitionId, log.segments().getFirst())
-                && !isLost(reader, partitionId, log.segments().getLast())) {
+        if (!isLost(reader, partitionId, log, log.segments().getFirst())
+                && !isLost(reader, partitionId, log, log.segments().getLast())) {
             return losses;
         }
         for (Segment segment : log.segments()) {
-            if (isLost(reader, partitionId, segment)) {
+            if (isLost(reader, partitionId, log, segment)) {
                 losses.add(new DamagedDataException("path=" + segment.getPath(partitionId) + " was deleted")
                         .locateIn(segment, segment.baseOffset(), segment.endOffset()));
             }
@@ -108,7 +108,7 @@ final class LostSegmentMonitor {
     }
 
     /** A flush creates a deleted segment again, with a hole where its earlier chunks were. */
-    private static boolean isLost(SegmentReader reader, PartitionId partitionId, Segment segment) {
+    private static boolean isLost(SegmentReader reader, PartitionId partitionId, StoredLog log, Segment segment) {
         try {
             ByteBuffer block = reader.getChunkReader().readRange(segment.getPath(partitionId), 0, Disk.BLOCK_SIZE);
             if (block.limit() == Disk.BLOCK_SIZE && block.getLong(0) != 0) {
@@ -119,7 +119,7 @@ final class LostSegmentMonitor {
         }
         // After a repair the segment can be an intact slice of a file whose start is damaged.
         try {
-            new SegmentInspector(reader, partitionId, segment).verifyChunks(segment.baseOffset());
+            new SegmentInspector(reader, partitionId, segment, log.batchEpochs()).verifyChunks(segment.baseOffset());
             return false;
         } catch (DamagedDataException _) {
             return true;

@@ -30,12 +30,13 @@ record MissingSegmentSearch(
     private void checkLog(LogState log) {
         long generation = log.getGeneration();
         PartitionId partitionId = log.getPartitionId();
-        List<Segment> segments = log.getStoredLog().segments();
+        StoredLog storedLog = log.getStoredLog();
         context.readInBackground(
                 partitionId,
                 ReadPriority.SCRUB,
-                reader -> segments.stream()
-                        .filter(segment -> !new SegmentInspector(reader, partitionId, segment).hasAllFiles())
+                reader -> storedLog.segments().stream()
+                        .filter(segment -> !new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
+                                .hasAllFiles())
                         .collect(Collectors.groupingBy(segment -> isFileMissing(segment.getPath(partitionId)))),
                 segmentsByAbsence -> {
                     if (segmentsByAbsence.containsKey(false)) {

@@ -129,6 +129,9 @@ public interface PartitionLog {
     /** Like {@link #readCached}, from wherever the batches are, with checksums verified. */
     void read(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback);
 
+    /** Like {@link #read}, but takes checkpointed batches from their files, also if they are cached. */
+    void readStored(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback);
+
     /**
      * Finds the first record from the log start to the high watermark whose timestamp is at least {@code timestampMs},
      * or with {@link TimestampLookup#MAX_TIMESTAMP} the first with the largest timestamp.

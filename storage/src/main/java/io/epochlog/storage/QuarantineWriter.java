@@ -5,6 +5,7 @@ import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ final class QuarantineWriter {
     private final String label;
     private final String path;
     private long filePosition;
+    private long firstOffset;
 
     /** The WAL position makes the file names unique. */
     QuarantineWriter(StoreContext context, LogState log, TailCache cache, WalWriter wal, Runnable onSaved) {
@@ -90,7 +92,7 @@ final class QuarantineWriter {
     private void saveSegment(Segment segment, boolean moved) throws IOException {
         Disk disk = context.disk();
         String source = segment.getPath(log.getPartitionId());
-        if (!disk.exists(source)) {
+        if (!FileIo.isAccessible(disk, source)) {
             return;
         }
         List<BatchReference> references = !segment.hasExtents()
@@ -145,23 +147,43 @@ final class QuarantineWriter {
 
     private void appendBatches(ByteBuffer batches) {
         long position = Math.max(HEADER_BYTES, filePosition);
+        if (filePosition == 0) {
+            firstOffset = BatchHeader.getBaseOffset(batches, batches.position());
+        }
         filePosition = position + batches.remaining();
         context.writeWithRetry(
                 context.threads().getMaintenanceThread(),
                 () -> {
+                    if (position > HEADER_BYTES && FileIo.getFileSize(context.disk(), path) < position) {
+                        return false;
+                    }
                     try (DiskFile file = context.disk().open(path)) {
                         if (position == HEADER_BYTES) {
                             file.write(encodeFileHeader(), 0);
                         }
                         file.write(batches.duplicate(), position);
                     }
-                    return BatchHeader.findEndOffset(batches);
+                    return true;
                 },
-                this::saveSuffix);
+                continueIfComplete(() -> saveSuffix(BatchHeader.findEndOffset(batches))));
+    }
+
+    /** Returns a callback that writes the file again, instead of running {@code nextStep}, if it has lost earlier batches. */
+    private Consumer<Boolean> continueIfComplete(Runnable nextStep) {
+        return complete -> {
+            if (complete) {
+                nextStep.run();
+            } else {
+                LOG.warn("Writing path={} again, which was deleted or truncated while it was written", path);
+                filePosition = 0;
+                saveSuffix(firstOffset);
+            }
+        };
     }
 
     private void syncFiles() {
-        boolean hasBatchFile = filePosition > 0;
+        long sizeBytes = filePosition;
+        boolean hasBatchFile = sizeBytes > 0;
         context.writeWithRetry(
                 context.threads().getMaintenanceThread(),
                 () -> {
@@ -169,9 +191,9 @@ final class QuarantineWriter {
                         FileIo.syncPath(context.disk(), path);
                     }
                     FileIo.syncDirectory(context.disk(), DataDirectory.QUARANTINE);
-                    return label;
+                    return !hasBatchFile || FileIo.getFileSize(context.disk(), path) >= sizeBytes;
                 },
-                _ -> {
+                continueIfComplete(() -> {
                     LOG.warn(
                             "Saved the removed records of partition={} as files={}/{}.*",
                             log.getPartitionId(),
@@ -179,6 +201,6 @@ final class QuarantineWriter {
                             label);
                     context.metrics().quarantines.increment();
                     onSaved.run();
-                });
+                }));
     }
 }

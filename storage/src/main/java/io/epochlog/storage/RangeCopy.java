@@ -1,12 +1,22 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.codec.Since;
 import java.util.List;
 
 /**
  * One replica's answer to a {@link RangeRequest}.
  *
- * @param inLog whether the replica's log includes the first offset with the requested epoch, readable or not
+ * @param inLog false only if the replica has evidence that its log does not include the first offset with the requested epoch
  * @param examinedEndOffset the replica has no other intact batch below this offset; it is above the start of the range
  * @param batches ascending, with gaps where the replica is damaged
+ * @param deletedEndOffset the batch boundary below which the replica has deleted the requested batches as committed, or 0
  */
-public record RangeCopy(boolean inLog, long examinedEndOffset, List<BatchCopy> batches) {}
+public record RangeCopy(
+        boolean inLog,
+        long examinedEndOffset,
+        List<BatchCopy> batches,
+        @Since(3) long deletedEndOffset) {
+    public RangeCopy(boolean inLog, long examinedEndOffset, List<BatchCopy> batches) {
+        this(inLog, examinedEndOffset, batches, 0);
+    }
+}

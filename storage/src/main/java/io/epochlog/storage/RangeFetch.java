@@ -3,6 +3,8 @@ package io.epochlog.storage;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ final class RangeFetch {
     private final Consumer<Result> callback;
     private final List<Integer> lackingBrokerIds = new ArrayList<>();
     private final List<Integer> silentBrokerIds = new ArrayList<>();
+    private final Map<Integer, Long> deletedEndOffsets = new TreeMap<>();
     private boolean allAnswered = true;
 
     /**
@@ -22,13 +25,15 @@ final class RangeFetch {
      * @param firstLostOffset the first offset of which every live replica has said that it has no copy, or -1
      * @param lackingBrokerIds the replicas whose logs do not include the first requested offset
      * @param silentBrokerIds the replicas that were asked and did not answer
+     * @param deletedEndOffsets each answer's {@link RangeCopy#deletedEndOffset}, by broker ID
      */
     record Result(
             List<BatchCopy> batches,
             long endOffset,
             long firstLostOffset,
             List<Integer> lackingBrokerIds,
-            List<Integer> silentBrokerIds) {}
+            List<Integer> silentBrokerIds,
+            Map<Integer, Long> deletedEndOffsets) {}
 
     RangeFetch(RepairPeers peers, List<Integer> brokerIds, RangeRequest request, Consumer<Result> callback) {
         this.peers = peers;
@@ -59,7 +64,8 @@ final class RangeFetch {
                 endOffset,
                 allAnswered && missingOffset < endOffset ? missingOffset : -1,
                 lackingBrokerIds,
-                silentBrokerIds));
+                silentBrokerIds,
+                deletedEndOffsets));
     }
 
     private void requestCopy(int brokerId) {
@@ -71,7 +77,9 @@ final class RangeFetch {
         source.readRange(selection.getRequest(), copy -> {
             if (copy == null) {
                 silentBrokerIds.add(brokerId);
-            } else if (!copy.inLog()) {
+            } else if (copy.inLog()) {
+                deletedEndOffsets.put(brokerId, copy.deletedEndOffset());
+            } else {
                 lackingBrokerIds.add(brokerId);
             }
             addCopy(copy);

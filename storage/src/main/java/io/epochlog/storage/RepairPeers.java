@@ -24,4 +24,13 @@ public interface RepairPeers {
      * @param lackingBrokerIds the replicas whose logs do not include the batch
      */
     boolean mustDiscardSuffix(PartitionId partitionId, int batchEpoch, List<Integer> lackingBrokerIds);
+
+    /**
+     * Returns whether this replica may delete its records below {@code offset}, as broker {@code sourceId} has, because none of
+     * {@code askedBrokerIds} has a copy of one of them.
+     */
+    default boolean mayAdvanceLogStart(
+            PartitionId partitionId, long offset, int sourceId, List<Integer> askedBrokerIds) {
+        return false;
+    }
 }

@@ -2,8 +2,10 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.Timer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class RepairScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(RepairScheduler.class);
     private static final int MAX_FETCH_COUNT = 2;
+    private static final long REPLACEMENT_TIMEOUT_MS = 30_000;
 
     /** Further damage in a log is found again once some of these ranges are repaired. */
     private static final int MAX_RANGES_PER_LOG = 1_024;
@@ -30,6 +33,9 @@ final class RepairScheduler {
 
     /** The size of the fetched batches that wait for a checkpoint. */
     private long pendingBytes;
+
+    /** When each replacement that waits for a checkpoint was requested, oldest first. */
+    private final Deque<Long> replacementTimesMs = new ArrayDeque<>();
 
     RepairScheduler(StoreContext store, StoreJournal journal) {
         this.store = store;
@@ -105,6 +111,13 @@ final class RepairScheduler {
                 addMark(log, null);
             }
         }
+    }
+
+    /** Returns for how long a fetched replacement has been overdue, because no checkpoint completes, or 0. */
+    long getReplacementStallMs() {
+        return replacementTimesMs.isEmpty()
+                ? 0
+                : Math.max(0, store.loop().getMonotonicMs() - replacementTimesMs.getFirst() - REPLACEMENT_TIMEOUT_MS);
     }
 
     long countDamagedRanges() {
@@ -195,6 +208,7 @@ final class RepairScheduler {
         damage.responsiveBrokerIds.clear();
         damage.responsiveBrokerIds.addAll(brokerIds);
         LogDamage.RepairWaiter waiter = damage.waiter;
+        int previousLostPrefixCount = damage.lostPrefixCount;
         damage.generation = log.getGeneration();
         new LogRepair(repairContext, log, damage, brokerIds, replacement -> {
                     fetchCount--;
@@ -214,6 +228,11 @@ final class RepairScheduler {
                                 && damage.responsiveBrokerIds.contains(waiter.sourceId())) {
                             releaseWaiter(damage);
                         }
+                        // The wait before producer state is given up must not depend on how long earlier repairs have
+                        // failed.
+                        if (previousLostPrefixCount == 0 && damage.lostPrefixCount > 0) {
+                            damage.restartBackoff();
+                        }
                         endRepair(damage, false);
                     } else {
                         applyReplacement(log, damage, replacement);
@@ -229,9 +248,11 @@ final class RepairScheduler {
                 .mapToLong(batch -> batch.bytes().limit())
                 .sum();
         pendingBytes += sizeBytes;
+        replacementTimesMs.add(store.loop().getMonotonicMs());
         scheduleReview(0);
         journal.replaceRanges(log, replacement, () -> {
             pendingBytes -= sizeBytes;
+            replacementTimesMs.removeFirst();
             if (generation == log.getGeneration()) {
                 List<OffsetRange> ranges = replacement.ranges().stream()
                         .map(LogReplacement.Range::offsets)

@@ -4,6 +4,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Metrics;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -159,6 +160,7 @@ final class Scrubber {
 
     private void verifyChunks(LogState log, OffsetRange range) {
         long generation = log.getGeneration();
+        List<EpochEntry> batchEpochs = log.getStoredLog().batchEpochs();
         Segment segment =
                 log.getStoredLog().listSegmentsFrom(range.startOffset()).getFirst();
         LongConsumer cursorUpdate = offset ->
@@ -166,7 +168,8 @@ final class Scrubber {
         context.readInBackground(
                 log.getPartitionId(),
                 ReadPriority.SCRUB,
-                reader -> new SegmentInspector(reader, log.getPartitionId(), segment).verifyChunks(range.startOffset()),
+                reader -> new SegmentInspector(reader, log.getPartitionId(), segment, batchEpochs)
+                        .verifyChunks(range.startOffset()),
                 intact -> {
                     cursorUpdate.accept(intact.endOffset());
                     passBytes += intact.sizeBytes();

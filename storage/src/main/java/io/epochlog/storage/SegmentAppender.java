@@ -2,6 +2,8 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.runtime.disk.MediaErrors;
+import io.epochlog.storage.maintenance.ActiveFiles;
 import io.epochlog.storage.segment.RetentionMarks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,12 +11,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends chunks to one segment and its index, through a writer's buffer. Large batches that stay in an {@link Extent}
  * go to reference chunks. Confined to that writer's thread; blocks.
  */
 final class SegmentAppender {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentAppender.class);
+
     /** A reference chunk takes a whole block, so it describes more bytes than another chunk holds. */
     private static final int REFERENCED_CHUNK_FACTOR = 8;
 
@@ -88,16 +94,32 @@ final class SegmentAppender {
         nextIndex = firstIndex;
         context.activeFiles()
                 .useFile(segment.getPath(partitionId), true, file -> writeChunks(file, fullSizeBytes, epochs));
-        context.activeFiles().useFile(segment.getIndexPath(partitionId), false, indexBuilder::writeTo);
+        writeIndexFile(segment.getIndexPath(partitionId), indexBuilder::writeTo);
         if (!indexBuilder.getSummary().getBoundaries().isEmpty()) {
-            try (DiskFile file = context.disk().open(segment.getSummaryPath(partitionId))) {
-                indexBuilder.getSummary().writeTo(file);
-            }
+            writeIndexFile(segment.getSummaryPath(partitionId), indexBuilder.getSummary()::writeTo);
+            context.activeFiles().closeFile(segment.getSummaryPath(partitionId));
         }
         if (segment.isFull(fullSizeBytes)) {
             segment = segment.withMarks(RetentionMarks.selectForFullSegment(segment.marks()));
         }
         return nextIndex;
+    }
+
+    /** A reader rebuilds what an index or a summary lacks, so a bad block in one must not fail the checkpoint. */
+    private void writeIndexFile(String path, ActiveFiles.FileTask task) throws IOException {
+        try {
+            context.activeFiles().useFile(path, false, task);
+        } catch (IOException e) {
+            if (!MediaErrors.isMediaError(e)) {
+                throw e;
+            }
+            LOG.warn("Deleting path={}, which cannot be written and will be rebuilt: {}", path, e.toString());
+            try {
+                context.disk().delete(path);
+            } catch (IOException deletionFailure) {
+                LOG.warn("Cannot delete path={}: {}", path, deletionFailure.toString());
+            }
+        }
     }
 
     private void writeChunks(DiskFile file, int fullSizeBytes, List<EpochEntry> epochs) throws IOException {

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies a segment's index, chunks and extents without copying batches. Confined to the thread of {@code reader}; blocks. */
-record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment segment) {
+record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment segment, List<EpochEntry> batchEpochs) {
     static final int READ_BYTES = 4 << 20;
 
     /** Chunks that end at {@code endOffset}, and the size of their batches. */
@@ -93,14 +93,15 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
         try {
             ChunkContent verified = content == null
                     ? reader.readChunk(partitionId, segment, chunk)
-                    : SegmentChunks.verifyChunk(
+                    : ChunkReader.verifyChunk(
+                            partitionId,
+                            segment,
+                            chunk,
                             content.position(Math.min(
                                             content.limit(),
                                             chunk.position() - chunks.getFirst().position()))
-                                    .slice(),
-                            segment.getChecksumSalt(partitionId),
-                            segment.getPath(partitionId),
-                            chunk.position());
+                                    .slice());
+            verified.verifyEpochs(partitionId, segment, batchEpochs);
             reader.getExtentReader()
                     .readVerified(
                             verified.listReferences().stream()

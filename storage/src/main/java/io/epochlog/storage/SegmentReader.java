@@ -83,8 +83,9 @@ final class SegmentReader {
         try {
             for (SegmentIndex.Entry chunk : chunks) {
                 content.position(Math.min(content.limit(), chunk.position() - startPosition));
-                if (!collector.addChunk(SegmentChunks.verifyChunk(
-                        content.slice(), segment.getChecksumSalt(partitionId), path, chunk.position()))) {
+                ChunkContent verified = ChunkReader.verifyChunk(partitionId, segment, chunk, content.slice());
+                verified.verifyEpochs(partitionId, segment, log.batchEpochs());
+                if (!collector.addChunk(verified)) {
                     break;
                 }
             }

@@ -19,6 +19,7 @@ final class SegmentSalvage {
 
     private final SegmentReader reader;
     private final PartitionId partitionId;
+    private final StoredLog log;
     private final Segment segment;
     private final long startOffset;
     private final long endOffset;
@@ -28,10 +29,12 @@ final class SegmentSalvage {
     /** The batches, and the damage that was found between them. */
     record Result(RangeCopy copy, List<DamagedDataException> damage) {}
 
-    SegmentSalvage(SegmentReader reader, PartitionId partitionId, Segment segment, OffsetRange range) {
+    /** Reads from the segment of {@code log} that holds the start of {@code range}. */
+    SegmentSalvage(SegmentReader reader, PartitionId partitionId, StoredLog log, OffsetRange range) {
         this.reader = reader;
         this.partitionId = partitionId;
-        this.segment = segment;
+        this.log = log;
+        segment = log.listSegmentsFrom(range.startOffset()).getFirst();
         startOffset = range.startOffset();
         endOffset = Math.min(range.endOffset(), segment.endOffset());
     }
@@ -95,10 +98,34 @@ final class SegmentSalvage {
                             Math.min(chunk.endOffset(), segment.endOffset()));
             List<ByteBuffer> found = ChunkSalvage.findBatches(bytes, range);
             Predicate<ByteBuffer> isLocated = locateDamage(chunk, bytes, found);
+            boolean corroborated =
+                    !found.stream().allMatch(isLocated) && found.stream().anyMatch(this::hasVerifiedReplacement);
             found.forEach(batch -> addBatch(
                     batch,
                     estimateAppendTimes(chunk),
-                    isLocated.test(batch) ? BatchCopy.Evidence.SALVAGED : BatchCopy.Evidence.UNEXPLAINED));
+                    corroborated || isLocated.test(batch)
+                            ? BatchCopy.Evidence.SALVAGED
+                            : BatchCopy.Evidence.UNEXPLAINED));
+        }
+    }
+
+    /**
+     * Returns whether an earlier repair has replaced this batch of a damaged chunk by an equal one. Like an equal copy on another
+     * replica, that shows that the chunk is this log's. No later request includes the batch, so its requester cannot tell.
+     */
+    private boolean hasVerifiedReplacement(ByteBuffer header) {
+        long offset = BatchHeader.getBaseOffset(header, 0);
+        boolean inSegment = offset >= segment.baseOffset() && offset < segment.endOffset();
+        if (inSegment || offset < log.start().offset() || offset >= log.getEndOffset()) {
+            return false;
+        }
+        try {
+            ByteBuffer replacement = reader.readBatches(partitionId, log, offset, offset + 1, 0);
+            return replacement
+                    .slice(replacement.position(), BatchHeader.SIZE_BYTES)
+                    .equals(header.slice(0, BatchHeader.SIZE_BYTES));
+        } catch (DamagedDataException e) {
+            return false;
         }
     }
 
@@ -170,6 +197,7 @@ final class SegmentSalvage {
 
     /** A reference is intact if the extent has a batch with the same header, which includes the offset, at its position. */
     private void addDamagedReferences(SegmentIndex.Entry chunk, ByteBuffer bytes, BatchCopy.Evidence evidence) {
+        List<BatchReference> references = new ArrayList<>();
         for (int position = SegmentChunks.HEADER_BYTES;
                 position + BatchReference.SIZE_BYTES <= Disk.BLOCK_SIZE;
                 position += BatchReference.SIZE_BYTES) {
@@ -178,9 +206,12 @@ final class SegmentSalvage {
                     && reference.getBatchSize() >= BatchHeader.SIZE_BYTES
                     && reference.getBatchSize() <= Math.min(segment.referencedBytes(), MAX_DAMAGED_BYTES)
                     && reference.position() < Integer.MAX_VALUE - 2 * MAX_DAMAGED_BYTES) {
-                addReferencedBatch(reference, estimateAppendTimes(chunk), evidence);
+                references.add(reference);
             }
         }
+        boolean corroborated = references.stream().map(BatchReference::header).anyMatch(this::hasVerifiedReplacement);
+        references.forEach(reference -> addReferencedBatch(
+                reference, estimateAppendTimes(chunk), corroborated ? BatchCopy.Evidence.SALVAGED : evidence));
     }
 
     private void addReferencedBatch(

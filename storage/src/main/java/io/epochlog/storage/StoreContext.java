@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** What the parts of a running store share, and their way to run disk work. Call its methods on the state thread. */
 record StoreContext(
@@ -75,10 +76,12 @@ record StoreContext(
         } catch (IOException | TransientReadException e) {
             metrics.failedWrites.increment();
             if (attemptCount % ATTEMPTS_PER_WARNING == 0) {
-                LOG.warn(
-                        "A write to the data directory failed; retrying every {} ms: {}",
-                        settings.retryDelayMs(),
-                        e.toString());
+                LOG.atLevel(attemptCount == 0 ? Level.WARN : Level.ERROR)
+                        .log(
+                                "A write to the data directory failed, attemptCount={}; retrying every {} ms: {}",
+                                attemptCount + 1,
+                                settings.retryDelayMs(),
+                                e.toString());
             }
             thread.scheduleMs(settings.retryDelayMs(), () -> attemptWrite(thread, task, onSuccess, attemptCount + 1));
         }

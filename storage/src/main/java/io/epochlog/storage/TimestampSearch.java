@@ -120,12 +120,25 @@ final class TimestampSearch {
                 for (SegmentIndex.Entry chunk :
                         listChunks(reader, segment, page).reversed()) {
                     if (chunk.maxTimestampMs() > maxTimestampMs) {
-                        raiseMaxTimestamp(readChunk(reader, segment, chunk));
+                        raiseMaxTimestamp(reader, segment, chunk);
                     }
                 }
             }
         }
         return maxTimestampMs;
+    }
+
+    private void raiseMaxTimestamp(SegmentReader reader, Segment segment, SegmentIndex.Entry chunk)
+            throws DamagedDataException, RecordFormatException {
+        if (!chunk.referenced()) {
+            raiseMaxTimestamp(readChunk(reader, segment, chunk));
+            return;
+        }
+        for (BatchReference reference : listReferences(reader, segment, chunk).reversed()) {
+            if (BatchHeader.getMaxTimestampMs(reference.header(), 0) > maxTimestampMs) {
+                raiseMaxTimestamp(reader.readReferencedBatch(segment, reference));
+            }
+        }
     }
 
     private void raiseMaxTimestamp(ByteBuffer batches) throws RecordFormatException {
@@ -154,12 +167,8 @@ final class TimestampSearch {
         if (!chunk.referenced()) {
             return findFirstRecord(readChunk(reader, segment, chunk), minTimestampMs);
         }
-        for (BatchReference reference :
-                reader.readChunk(partitionId, segment, chunk).listReferences()) {
-            long offset = BatchHeader.getBaseOffset(reference.header(), 0);
-            if (offset >= segment.baseOffset()
-                    && offset < Math.min(endOffset, segment.endOffset())
-                    && BatchHeader.getMaxTimestampMs(reference.header(), 0) >= minTimestampMs
+        for (BatchReference reference : listReferences(reader, segment, chunk)) {
+            if (BatchHeader.getMaxTimestampMs(reference.header(), 0) >= minTimestampMs
                     && findFirstRecord(reader.readReferencedBatch(segment, reference), minTimestampMs)
                             instanceof TimestampLookup.Found found) {
                 return found;
@@ -168,7 +177,18 @@ final class TimestampSearch {
         return new TimestampLookup.NotFound();
     }
 
-    /** A slice can begin inside the chunk. */
+    /** Returns the chunk's references to committed batches in the segment's range. */
+    private List<BatchReference> listReferences(SegmentReader reader, Segment segment, SegmentIndex.Entry chunk)
+            throws DamagedDataException {
+        return reader.readChunk(partitionId, segment, chunk).listReferences().stream()
+                .filter(reference -> {
+                    long offset = BatchHeader.getBaseOffset(reference.header(), 0);
+                    return offset >= segment.baseOffset() && offset < Math.min(endOffset, segment.endOffset());
+                })
+                .toList();
+    }
+
+    /** Not for a reference chunk, whose read ends silently before a damaged batch. A slice can begin inside the chunk. */
     private ByteBuffer readChunk(SegmentReader reader, Segment segment, SegmentIndex.Entry chunk)
             throws DamagedDataException {
         long offset = Math.max(chunk.baseOffset(), segment.baseOffset());

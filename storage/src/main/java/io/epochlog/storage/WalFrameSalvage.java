@@ -24,6 +24,8 @@ final class WalFrameSalvage implements WalFrames.EntryHandler {
     /** Copies of the frame's batches, by address. */
     private final NavigableMap<Long, ByteBuffer> batches = new TreeMap<>();
 
+    private boolean raisesFeatureVersion;
+
     WalFrameSalvage(CacheView view, long frameAddress, WalFrames.Header header) {
         this.view = view;
         this.frameAddress = frameAddress;
@@ -107,7 +109,14 @@ final class WalFrameSalvage implements WalFrames.EntryHandler {
     }
 
     @Override
-    public void handleEntry(WalEntry entry) {}
+    public void handleEntry(WalEntry entry) {
+        raisesFeatureVersion |= entry instanceof WalEntry.RaiseFeatureVersion;
+    }
+
+    /** Returns whether the salvaged frame itself enables range repair. */
+    boolean raisesFeatureVersion() {
+        return raisesFeatureVersion;
+    }
 
     private boolean parseBatches() {
         batches.clear();

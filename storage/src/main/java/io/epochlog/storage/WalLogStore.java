@@ -32,6 +32,7 @@ public final class WalLogStore implements LogStore {
     private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
     private final AppendStallTracker stallTracker = new AppendStallTracker();
     private final StartupVerifier verifier;
+    private final DirectoryMonitor directoryMonitor;
     private DirectoryIdentity identity;
 
     private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal) {
@@ -41,6 +42,7 @@ public final class WalLogStore implements LogStore {
         state = journal.getState();
         wal = journal.getWal();
         verifier = new StartupVerifier(context, journal);
+        directoryMonitor = new DirectoryMonitor(context, journal, () -> this.identity);
         state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
     }
 
@@ -243,19 +245,22 @@ public final class WalLogStore implements LogStore {
     public long getAppendStallMs() {
         // A full disk is reported separately, because its broker must stay live to serve reads and apply retention.
         boolean backlogged = isBacklogged() && !isDiskFull();
-        return Math.max(
-                getWalStallMs(),
-                stallTracker.measureStallMs(context.loop().getMonotonicMs(), backlogged, wal.getAppendCount()));
+        long backlogMs = stallTracker.measureStallMs(context.loop().getMonotonicMs(), backlogged, wal.getAppendCount());
+        long writeStallMs = isDiskFull()
+                ? Math.min(getWalStallMs(), journal.getDiskSpace().getCheckDelayMs())
+                : Math.max(getWalStallMs(), journal.getRepairs().getReplacementStallMs());
+        return Math.max(Math.max(backlogMs, writeStallMs), directoryMonitor.getFailureDurationMs());
     }
 
-    /** Starts to look for deleted files, and to restore them. Call it once. */
+    /** Starts to verify the logs' files, to measure the free space, and to restore deleted files. Call it once. */
     public void startFileMonitors() {
         verifier.startDueChecks();
-        DirectoryMonitor directoryMonitor = new DirectoryMonitor(context, journal, () -> identity);
+
         LostSegmentMonitor segmentMonitor = new LostSegmentMonitor(context, journal);
         context.loop().repeatEveryMs(DirectoryMonitor.CHECK_INTERVAL_MS, () -> {
             directoryMonitor.startCheck();
             segmentMonitor.startCheck();
+            journal.getDiskSpace().requestCheck();
         });
     }
 

@@ -234,7 +234,24 @@ final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void read(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback) {
-        ByteBuffer cached = readCached(offset, endOffset, maxBytes);
+        startRead(readCached(offset, endOffset, maxBytes), offset, endOffset, maxBytes, priority, callback);
+    }
+
+    @Override
+    public void readStored(
+            long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback) {
+        checkReadRange(offset, endOffset);
+        ByteBuffer cached = offset < log.getStoredLog().getEndOffset() ? null : readCached(offset, endOffset, maxBytes);
+        startRead(cached, offset, endOffset, maxBytes, priority, callback);
+    }
+
+    private void startRead(
+            @Nullable ByteBuffer cached,
+            long offset,
+            long endOffset,
+            int maxBytes,
+            ReadPriority priority,
+            Consumer<ReadResult> callback) {
         long generation = log.getGeneration();
         Consumer<ReadResult> completion = result -> callback.accept(validateResult(result, offset, generation));
         if (cached != null || log.isDeleted()) {

@@ -73,7 +73,7 @@ final class WalReader {
         return unidentifiedPaths;
     }
 
-    /** Lets {@link #readFrames} continue past the damage that {@link WalFrameSalvage} can locate, while {@code condition} holds. */
+    /** Lets {@link #readFrames} continue past the damaged batches that {@link WalFrameSalvage} locates, while {@code condition} holds. */
     void enableSalvage(BooleanSupplier condition) {
         salvageEnabled = condition;
     }
@@ -183,7 +183,7 @@ final class WalReader {
         }
         boolean intact = header.payloadChecksum()
                 == WalFrames.computePayloadChecksum(cache.getView(), cursor.address(), header.payloadBytes());
-        return intact || (salvageEnabled.getAsBoolean() && salvagePayload(cursor.address(), header)) ? header : null;
+        return intact || salvagePayload(cursor.address(), header) ? header : null;
     }
 
     private WalFrames.@Nullable Header loadHeader(WalCursor cursor) {
@@ -193,7 +193,7 @@ final class WalReader {
         }
         ByteBuffer block = cache.getView().getSlice(address, loadedAddress);
         WalFrames.Header header = WalFrames.parseHeader(block, address, salt);
-        if (header == null && salvageEnabled.getAsBoolean()) {
+        if (header == null) {
             header = WalFrameSalvage.correctHeader(block, address, salt);
             salvagedFrameCount += header == null ? 0 : 1;
         }
@@ -211,7 +211,8 @@ final class WalReader {
         if (batchAddresses == null && loadHeader(header.end()) != null) {
             batchAddresses = salvage.locateDamagedBatches();
         }
-        if (batchAddresses == null) {
+        if (batchAddresses == null
+                || !(batchAddresses.isEmpty() || salvageEnabled.getAsBoolean() || salvage.raisesFeatureVersion())) {
             return false;
         }
         salvagedFrameCount++;
@@ -226,10 +227,15 @@ final class WalReader {
                 return false;
             }
             ByteBuffer slice = cache.extendTo(loadedAddress + 1).getSlice(loadedAddress, file.getEndAddress());
-            if (!readRange(file, loadedAddress, slice)) {
+            // After a read error, reading ahead could fail in a block that no intact frame needs.
+            if (unreadable) {
+                slice = slice.slice(0, Disk.BLOCK_SIZE);
+            }
+            if (readRange(file, loadedAddress, slice)) {
+                loadedAddress += slice.capacity();
+            } else if (slice.capacity() == Disk.BLOCK_SIZE) {
                 return false;
             }
-            loadedAddress += slice.capacity();
         }
         return true;
     }

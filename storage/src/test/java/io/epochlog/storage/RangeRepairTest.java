@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** R14 among stores: every kind of damage is replaced by the right bytes, or stays an error. */
 class RangeRepairTest {
     private static final int BATCH_COUNT = 80;
+    private static final int LEADER_EPOCH_BIT = 15 * 8;
     private static final int VALUE_BIT = 80 * 8;
 
     private final ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, BATCH_COUNT);
@@ -402,6 +403,41 @@ class RangeRepairTest {
                 .isNotNull()
                 .isEqualTo(replicas.getStore(1)
                         .<LogSnapshot>awaitResult(replicas.getStore(1).getLog()::createSnapshot));
+    }
+
+    @Test
+    void logAcceptsProducersSoonAfterItsLostRecordsAreDeleted() throws IOException {
+        for (StoreFixture fixture : replicas.stores) {
+            deleteFiles(fixture, ".segment");
+            deleteFiles(fixture, ".index");
+        }
+        replicas.restartAll();
+        assertStaysDamaged(0);
+
+        replicas.stores.forEach(fixture -> fixture.getLog().advanceLogStart(BATCH_COUNT));
+        for (StoreFixture fixture : replicas.stores) {
+            for (String path : fixture.listFiles(".producers")) {
+                deleteDurably(fixture, path);
+            }
+        }
+        first.simulation.runForMs(15_000);
+
+        assertThat(replicas.stores).anyMatch(fixture -> fixture.getCount("producer_state_losses") > 0);
+        assertThat(first.checkSequence(first.getLog(), 7, 0, 0, 1)).isEqualTo(new SequenceCheck.Next());
+    }
+
+    /** No batch's CRC covers its leader epoch, so only the neighbors show that this chunk belongs to the log. */
+    @Test
+    void repairsFromUnexplainedChunkWhoseOtherBatchesAreRepairedAlready() throws IOException {
+        ReplicatedStores damaged = new ReplicatedStores(1, 2, StorageSettings.TINY);
+        // One chunk holds both epochs, and each is a request of its own.
+        damaged.commitEpoch(1, 3, 40);
+        damaged.commitEpoch(2, 4, 40);
+        damaged.evictCaches();
+        damaged.flipTwoBits(0, 1, LEADER_EPOCH_BIT);
+        damaged.flipTwoBits(1, 3, VALUE_BIT);
+
+        damaged.awaitIntactLogs();
     }
 
     @Test

@@ -51,6 +51,36 @@ class WalSalvageTest {
         replicas.awaitIntactLogs();
     }
 
+    /** A new directory is at feature version 1 until replay has passed the entry that raises it. */
+    @Test
+    void flippedBitInTheFirstFrameOfANewDirectoryLosesNothing() {
+        for (int byteIndex = 0; byteIndex < WalFrames.HEADER_BYTES + 200; byteIndex++) {
+            ReplicatedStores replicas = new ReplicatedStores(byteIndex, 2, StorageSettings.TINY);
+            replicas.commitEpoch(1, 3, 40);
+            replicas.commitEpoch(2, 6, 40);
+            WalFile file = replicas.getStore(0).findWalFile(0);
+            replicas.getStore(0).disk.flipBit(file.getPath(), file.getFilePosition(byteIndex) * 8 + byteIndex % 8);
+            replicas.restartAll();
+            replicas.awaitIntactLogs();
+        }
+    }
+
+    /** The block may hold the header of a frame after a lost one, so the disk is reported, but no intact frame is dropped. */
+    @Test
+    void unreadableBlockAfterTheLastFrameKeepsAllFrames() {
+        StoreFixture fixture = new StoreFixture(1, StorageSettings.DEFAULTS);
+        fixture.openStore();
+        List<ByteBuffer> batches = fixture.appendEpoch(1, 5, 40);
+        fixture.awaitDurable();
+        WalFile file = fixture.findWalFile(0);
+        fixture.disk.getReadFaults().addUnreadableRange(file.getPath(), file.getSizeBytes() - 1, 1);
+
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches);
+        assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isTrue();
+    }
+
     @Test
     void inspectorDoesNotReturnDamagedBatch() throws IOException {
         ReplicatedStores replicas = createStores(1);

@@ -8,10 +8,12 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -25,6 +27,8 @@ public final class SimulatedDisk implements Disk {
     private final DirectoryTree tree = new DirectoryTree();
     private final ReadFaults readFaults = new ReadFaults();
     private final AccessCounts accessCounts = new AccessCounts();
+    private final Set<Inode> unwritableInodes = new HashSet<>();
+    private final Set<Inode> corruptInodes = new HashSet<>();
     private long capacityBytes = 1L << 40;
     private long usedBytes;
     private long operationCount;
@@ -50,6 +54,17 @@ public final class SimulatedDisk implements Disk {
     /** Fails the next file sync. As on Linux, the affected writes stay readable but a later sync does not save them. */
     public void failNextSync() {
         failsNextSync = true;
+    }
+
+    /** Fails each write to the file with EIO until it is replaced, like a partial write of a block that is unreadable. */
+    public void failWrites(String path) {
+        unwritableInodes.add(Objects.requireNonNull(tree.getEntries().get(path), path));
+    }
+
+    /** Fails each attempt to open or delete the file with EBADMSG, like an inode that fails its checksum. */
+    public void corruptInode(String path) {
+        syncedDataLost = true;
+        corruptInodes.add(Objects.requireNonNull(tree.getEntries().get(path), path));
     }
 
     public AccessCounts getAccessCounts() {
@@ -255,6 +270,7 @@ public final class SimulatedDisk implements Disk {
         if (inode == null) {
             return;
         }
+        checkInode(path);
         if (inode.isDirectory() && !tree.listDirectory(path).isEmpty()) {
             throw new DirectoryNotEmptyException(path);
         }
@@ -300,7 +316,14 @@ public final class SimulatedDisk implements Disk {
         return capacityBytes;
     }
 
+    private void checkInode(String path) throws FileSystemException {
+        if (!corruptInodes.isEmpty() && corruptInodes.contains(tree.getEntries().get(path))) {
+            throw new FileSystemException(path, null, "Bad message");
+        }
+    }
+
     private Inode findOrCreateFile(String path) throws IOException {
+        checkInode(path);
         if (tree.isDirectory(path)) {
             throw new FileSystemException(path, null, "Is a directory");
         }
@@ -386,6 +409,9 @@ public final class SimulatedDisk implements Disk {
         public void write(ByteBuffer source, long position) throws IOException {
             checkAccess(source, position);
             countOperation();
+            if (unwritableInodes.contains(inode)) {
+                throw new InjectedIoException(path + ": Input/output error");
+            }
             int previousSize = inode.getSize();
             if (position + source.remaining() - previousSize > getUsableBytes()) {
                 throw new InjectedIoException("No space left on device");

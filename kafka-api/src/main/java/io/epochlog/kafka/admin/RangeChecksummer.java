@@ -44,7 +44,7 @@ final class RangeChecksummer {
             };
             PartitionLog log = context.store().findLog(range.partitionId());
             if (log != null && nextOffset >= log.getLogStartOffset() && nextOffset < log.getHighWatermark()) {
-                log.read(
+                log.readStored(
                         nextOffset,
                         log.getHighWatermark(),
                         READ_BYTES,

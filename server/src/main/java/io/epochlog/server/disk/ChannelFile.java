@@ -4,16 +4,19 @@ import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 
 /** A {@link DiskFile} on a {@link FileChannel}. Callers' threads are never interrupted: that would close the channel. */
 final class ChannelFile implements DiskFile {
     /** The JDK copies a heap buffer through a direct buffer of equal size, which it then caches for the thread's life. */
     private static final int MAX_HEAP_TRANSFER_BYTES = 512 * 1024;
 
+    private final Path path;
     private final FileChannel channel;
     private final int alignmentBytes;
 
-    ChannelFile(FileChannel channel, int alignmentBytes) {
+    ChannelFile(Path path, FileChannel channel, int alignmentBytes) {
+        this.path = path;
         this.channel = channel;
         this.alignmentBytes = alignmentBytes;
     }
@@ -36,10 +39,14 @@ final class ChannelFile implements DiskFile {
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
         long filePosition = position;
-        while (source.hasRemaining()) {
-            int byteCount = channel.write(sliceTransfer(source), filePosition);
-            source.position(source.position() + byteCount);
-            filePosition += byteCount;
+        try {
+            while (source.hasRemaining()) {
+                int byteCount = channel.write(sliceTransfer(source), filePosition);
+                source.position(source.position() + byteCount);
+                filePosition += byteCount;
+            }
+        } catch (IOException e) {
+            throw addPath(e);
         }
     }
 
@@ -50,7 +57,11 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void truncate(long sizeBytes) throws IOException {
-        channel.truncate(sizeBytes);
+        try {
+            channel.truncate(sizeBytes);
+        } catch (IOException e) {
+            throw addPath(e);
+        }
     }
 
     @Override
@@ -61,6 +72,11 @@ final class ChannelFile implements DiskFile {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    /** A channel's exception names only the error. */
+    private IOException addPath(IOException failure) {
+        return new IOException(path + ": " + failure.getMessage(), failure);
     }
 
     private static ByteBuffer sliceTransfer(ByteBuffer buffer) {

@@ -65,24 +65,25 @@ public final class FileDisk implements Disk, Closeable {
 
     /** Opens one existing file, without the lock of its directory. */
     public static DiskFile openReadOnly(Path file) throws IOException {
-        return new ChannelFile(FileChannel.open(file, StandardOpenOption.READ), 1);
+        return new ChannelFile(file, FileChannel.open(file, StandardOpenOption.READ), 1);
     }
 
     @Override
     public DiskFile open(String path) throws IOException {
-        return new ChannelFile(openChannel(resolvePath(path)), 1);
+        return new ChannelFile(resolvePath(path), openChannel(resolvePath(path)), 1);
     }
 
     @Override
     public DiskFile openDirect(String path) throws IOException {
         checkBlockSize();
-        return new ChannelFile(openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
+        return new ChannelFile(resolvePath(path), openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
     }
 
     @Override
     public DiskFile openExistingDirect(String path) throws IOException {
         checkBlockSize();
         return new ChannelFile(
+                resolvePath(path),
                 FileChannel.open(resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE, DIRECT),
                 BLOCK_SIZE);
     }
@@ -93,7 +94,8 @@ public final class FileDisk implements Disk, Closeable {
             return openReadOnly(resolvePath(path));
         }
         checkBlockSize();
-        return new ChannelFile(FileChannel.open(resolvePath(path), StandardOpenOption.READ, DIRECT), BLOCK_SIZE);
+        return new ChannelFile(
+                resolvePath(path), FileChannel.open(resolvePath(path), StandardOpenOption.READ, DIRECT), BLOCK_SIZE);
     }
 
     @Override

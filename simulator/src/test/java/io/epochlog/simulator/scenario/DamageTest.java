@@ -10,6 +10,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.BatchHeader;
@@ -20,6 +21,7 @@ import io.epochlog.testkit.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.Test;
 final class DamageTest {
     private static final List<Integer> REPLICA_IDS = List.of(A, B, C);
 
-    private final ClusterScenario scenario = new ClusterScenario(4, List.of(REPLICA_IDS));
+    private ClusterScenario scenario = new ClusterScenario(4, List.of(REPLICA_IDS));
 
     @Test
     void rebuildsFourthReplicaFromThreeDamagedOnes() {
@@ -93,6 +95,59 @@ final class DamageTest {
         scenario.cluster.startAllNodes();
         awaitIdenticalLogs(3, REPLICA_IDS);
         assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isNotEmpty();
+    }
+
+    /** The leader's high watermark is too low after its restart, and the only other ISR member has lost its disk. */
+    @Test
+    void emptiedMemberIsNoEvidenceThatADamagedBatchIsUncommitted() {
+        commitBatches(1);
+        scenario.getNode(C).kill();
+        commitBatches(1);
+        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        scenario.getNode(B).pause();
+        IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
+        scenario.runForMs(50);
+        scenario.getNode(B).resume();
+        scenario.waitUntil(() -> scenario.getHighWatermark(A) == 6);
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.getNode(B).getDisk().wipe();
+        checkpointAndRestart(List.of(A));
+        assertThat(scenario.getHighWatermark(A)).isLessThan(3);
+        flipBit(A, Scenario.PARTITION_ID, 3);
+
+        scenario.startBrokers(B, C);
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(6);
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isEmpty();
+    }
+
+    @Test
+    void leaderThatMissedAnExpiryDeletesItsDamagedCopyOfAnExpiredBatch() {
+        // A change of settings needs a majority of the brokers.
+        scenario = new ClusterScenario(5, List.of(REPLICA_IDS));
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        commitBatches(6);
+        scenario.runForMs(500);
+        commitBatches(1);
+        checkpointAndRestart(List.of(A));
+        scenario.waitUntil(() -> scenario.isEpochCommitted(B, Scenario.PARTITION_ID));
+        scenario.runForMs(1_000);
+        scenario.getNode(A).kill();
+        setRetention("1000");
+        scenario.runForMs(5_000);
+        assertThat(scenario.getLog(B).getLogStartOffset()).isEqualTo(7);
+        setRetention("-1");
+        scenario.getNode(B).kill();
+        flipBit(A, Scenario.PARTITION_ID, 3);
+
+        scenario.startBrokers(A, B, C);
+        scenario.awaitLeader(2, A);
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getLog(A).getLogStartOffset()).isGreaterThan(3);
+        assertThat(scenario.listIsr()).isEqualTo(REPLICA_IDS);
     }
 
     @Test
@@ -169,6 +224,14 @@ final class DamageTest {
 
     private void commitBatches(int batchCount) {
         IntStream.range(0, batchCount).forEach(_ -> scenario.commitRecords(A, 1));
+    }
+
+    private void setRetention(String retentionMs) {
+        assertThat(scenario.callController(
+                        B,
+                        new ControllerRequest.AlterTopicSettings(
+                                Scenario.TOPIC_ID, Map.of("retention.ms", retentionMs), List.of(), false)))
+                .isInstanceOf(ControllerReply.Success.class);
     }
 
     private void stopControllers() {

@@ -112,10 +112,60 @@ final class LostFileTest {
     void brokerWithAFullDiskIsNotReady() {
         disk.setCapacityBytes(disk.getUsedBytes() + 100_000);
         scenario.runForMs(100);
-        commitBatches(1);
+        scenario.sendRecords(A, 10);
         scenario.runForMs(100);
 
         assertThat(scenario.getBroker(A).node().canAppend()).isFalse();
+    }
+
+    @Test
+    void idleBrokerNoticesThatItsDiskIsFull() {
+        scenario.runForMs(2_000);
+        disk.setCapacityBytes(disk.getUsedBytes());
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.getBroker(A).node().getStore().isDiskFull()).isTrue();
+    }
+
+    @Test
+    void brokersWhoseWalHasNoSpaceKeepServingReads() {
+        for (int brokerId : List.of(A, B, C)) {
+            scenario.getNode(brokerId).getDisk().setCapacityBytes(0);
+        }
+        scenario.sendRecords(A, 10_000);
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getBroker(A).node().getStore().getWalStallMs()).isGreaterThan(5_000);
+        assertThat(List.of(A, B, C))
+                .allMatch(brokerId -> scenario.getImage().findBroker(brokerId).live());
+        assertThat(scenario.connectClient(A).fetchRecords(0, -1)).startsWith("offsets=[0, 1, 2");
+
+        for (int brokerId : List.of(A, B, C)) {
+            scenario.getNode(brokerId).getDisk().setCapacityBytes(1 << 30);
+        }
+        scenario.runForMs(4_000);
+        scenario.commitRecords(scenario.getLeaderId(), 10);
+    }
+
+    @Test
+    void leaderWhoseWalHasNoSpaceHandsOver() {
+        disk.setCapacityBytes(0);
+        scenario.sendRecords(A, 10_000);
+        scenario.runForMs(1_000);
+        scenario.sendRecords(A, 10);
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.getBroker(A).node().getStore().getWalStallMs()).isGreaterThan(3_000);
+        scenario.commitRecords(B, 10);
+    }
+
+    @Test
+    void idleLeaderWhoseFileSystemFailsIsReplaced() {
+        scenario.runForMs(2_000);
+        disk.listFiles("").forEach(disk::corruptInode);
+        scenario.runForMs(4_000);
+
+        assertThat(scenario.getLeaderId()).isEqualTo(B);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.runtime.disk.MediaErrors;
 import io.epochlog.storage.Checkpoint;
 import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.FileIo;
@@ -62,7 +63,15 @@ public final class ManifestWriter {
                 LOG.warn("Cannot write a snapshot of the manifest; appending instead: {}", e.toString());
             }
         }
-        appendEntry(checkpoint);
+        try {
+            appendEntry(checkpoint);
+        } catch (IOException e) {
+            if (MediaErrors.isMediaError(e)) {
+                // An append to a bad block fails every time, so the next attempt writes new files.
+                durableCheckpoint = null;
+            }
+            throw e;
+        }
     }
 
     /** A killed process can leave a range readable but unsynced, and after a failed fsync only a new write saves it. */

@@ -1,0 +1,140 @@
+package io.epochlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.apache.kafka.common.compress.Compression;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage in extents and their references, and files that cannot be written or opened. */
+final class DamagedFileTest {
+    private static final StorageSettings ADOPTING_SETTINGS = StorageSettings.TINY.withAdoption(AdoptionSettings.TINY);
+
+    @Test
+    void largestTimestampIsNotTakenFromTheBatchesBeforeADamagedOne() throws IOException {
+        ReplicatedStores replicas = new ReplicatedStores(1, 1, StorageSettings.DEFAULTS);
+        StoreFixture fixture = replicas.getStore(0);
+        fixture.getLog().startEpoch(1);
+        for (int offset = 0; offset < 40; offset++) {
+            replicas.batches.add(TestBatches.createBatch(
+                    offset, 1, TestBatches.Sequence.NONE, 40_000, Compression.NONE, offset <= 5 ? offset : 0));
+            fixture.getLog().append(replicas.batches.getLast(), TestBatches.APPEND_TIME_MS);
+            fixture.awaitDurable();
+        }
+        fixture.getLog().advanceHighWatermark(40);
+        fixture.evictCache();
+
+        flipBitInExtent(replicas, 2);
+        assertThat(findLargestTimestamp(fixture)).isEqualTo(new TimestampLookup.Found(5, 5, 1));
+        flipBitInExtent(replicas, 5);
+        assertThat(findLargestTimestamp(fixture)).isEqualTo(new TimestampLookup.Interrupted());
+        assertThat(fixture.getCount("damage_detections")).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesWhoseReferencesAreLostOnAllReplicasAreFoundInTheExtents(boolean deletesIndex) throws IOException {
+        ReplicatedStores replicas = new ReplicatedStores(1, 3, ADOPTING_SETTINGS);
+        for (int epoch = 1; epoch <= 20; epoch++) {
+            replicas.commitEpoch(epoch, 3L * epoch, 200);
+        }
+        replicas.evictCaches();
+        for (StoreFixture fixture : replicas.stores) {
+            String path = fixture.listFiles(".segment").getFirst();
+            assertThat(SegmentChunks.hasReferences(fixture.disk.readFile(path))).isTrue();
+            try (DiskFile file = fixture.disk.open(path)) {
+                file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), 0);
+            }
+            if (deletesIndex) {
+                fixture.listFiles(".index").forEach(fixture.disk::deleteTree);
+            }
+        }
+
+        replicas.awaitIntactLogs();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".index", ".summary", ".segment", "manifest.0", "manifest.1"})
+    void checkpointsContinueAfterAFileBecomesUnwritable(String suffix) {
+        ReplicatedStores replicas = new ReplicatedStores(1, 1, StorageSettings.TINY.withSegmentSizes(1 << 20, 1024));
+        StoreFixture fixture = replicas.getStore(0);
+        replicas.commitEpoch(1, 40, 200);
+        fixture.evictCache();
+        fixture.forceCheckpoint();
+        assertThat(fixture.listFiles(suffix)).isNotEmpty().allSatisfy(fixture.disk::failWrites);
+
+        for (int epoch = 2; epoch <= 3; epoch++) {
+            replicas.commitEpoch(epoch, 40L * epoch, 200);
+            fixture.forceCheckpoint();
+        }
+
+        replicas.restartAll();
+        replicas.awaitIntactLogs();
+    }
+
+    @Test
+    void readOfStoredBatchesFindsDamageBehindTheCache() throws IOException {
+        ReplicatedStores replicas = new ReplicatedStores(1, 1, StorageSettings.TINY);
+        StoreFixture fixture = replicas.getStore(0);
+        replicas.commitEpoch(1, 3, 40);
+        fixture.forceCheckpoint();
+        replicas.commitEpoch(2, 4, 40);
+        replicas.flipTwoBits(0, 0, 800);
+        LongFunction<ReadResult> storedBatches = offset -> fixture.awaitResult(
+                callback -> fixture.getLog().readStored(offset, 4, 1, ReadPriority.CONSUMER, callback));
+
+        assertThat(fixture.readLog(fixture.getLog())).isEqualTo(replicas.batches);
+        assertThat(storedBatches.apply(0)).isEqualTo(ReadResult.Failure.DAMAGED);
+        assertThat(storedBatches.apply(3).getBatchesOrEmpty()).isEqualTo(replicas.batches.get(3));
+        assertThat(fixture.getCount("damage_detections")).isOne();
+    }
+
+    @Test
+    void segmentWithACorruptInodeIsRepairedAndCheckpointsContinue() {
+        ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, 10);
+        StoreFixture fixture = replicas.getStore(0);
+        fixture.disk.corruptInode(fixture.listFiles(".segment").getLast());
+
+        replicas.commitEpoch(3, 20, 40);
+        replicas.awaitIntactLogs();
+
+        replicas.commitEpoch(4, 30, 40);
+        replicas.evictCaches();
+        replicas.unreachableIndexes.addAll(List.of(1, 2));
+        replicas.awaitIntactLog(0);
+    }
+
+    @Test
+    void quarantineFileThatIsDeletedWhileItIsWrittenIsWrittenAgain() throws IOException {
+        StoreFixture fixture = StoreFixture.startStore(1);
+        List<ByteBuffer> batches = fixture.appendEpoch(1, 60, 500);
+        fixture.evictCache();
+
+        fixture.getLog().truncate(new LogPosition(1, 0), true, () -> {});
+        fixture.waitUntil(() -> !fixture.listFiles(".batches").isEmpty());
+        fixture.listFiles(".batches").forEach(fixture.disk::deleteTree);
+        fixture.waitUntil(() -> fixture.getLog().getLogEndOffset() == 0);
+
+        String path = fixture.listFiles(".batches").getFirst();
+        assertThat(fixture.disk.readFile(path).position(QuarantineWriter.HEADER_BYTES))
+                .isEqualTo(FileIo.concatenateBuffers(batches));
+    }
+
+    private static void flipBitInExtent(ReplicatedStores replicas, int offset) throws IOException {
+        ReplicatedStores.Location location = replicas.findBatch(0, offset, ".extent");
+        replicas.getStore(0).disk.flipBit(location.path(), (location.position() + 100) * 8L);
+    }
+
+    private static TimestampLookup findLargestTimestamp(StoreFixture fixture) {
+        return fixture.awaitResult(callback ->
+                fixture.getLog().findOffsetByTimestamp(TimestampLookup.MAX_TIMESTAMP, Long.MAX_VALUE, callback));
+    }
+}
