@@ -77,7 +77,8 @@ final class ChunkReader {
         int intactPosition = startPosition;
         long intactOffset = startOffset;
         try (DiskFile file = FileIo.openExisting(disk, path, true)) {
-            for (int position = startPosition; position < end.chunkPosition(); ) {
+            long endPosition = Math.min(end.chunkPosition(), file.getSize());
+            for (int position = startPosition; position < endPosition; ) {
                 SegmentIndex.Entry entry =
                         describeChunk(file, path, segment.getChecksumSalt(partitionId), position, end.chunkPosition());
                 if (entry == null) {

@@ -22,6 +22,8 @@ final class StartupVerifier {
     private final CheckQueue newestFileChecks = new CheckQueue(MAX_NEWEST_FILE_CHECK_COUNT, this::checkNewestFiles);
     private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT, this::checkAllFiles);
 
+    private boolean started;
+
     private static final class Progress {
         int pendingCheckCount;
         boolean fullCheckRequested;
@@ -44,6 +46,7 @@ final class StartupVerifier {
     }
 
     void startDueChecks() {
+        started = true;
         newestFileChecks.startDueChecks();
         fullChecks.startDueChecks();
     }
@@ -53,7 +56,7 @@ final class StartupVerifier {
         if (progress != null && !progress.fullCheckRequested) {
             progress.fullCheckRequested = true;
             fullChecks.addCheck(log, progress);
-            startDueChecks();
+            fullChecks.startDueChecks();
         }
     }
 
@@ -93,7 +96,7 @@ final class StartupVerifier {
         }
 
         void startDueChecks() {
-            while (runningCount < maxRunningCount && !waitingChecks.isEmpty()) {
+            while (started && runningCount < maxRunningCount && !waitingChecks.isEmpty()) {
                 runningCount++;
                 waitingChecks.removeFirst().run();
             }

@@ -63,7 +63,7 @@ final class ForeignSegmentTest {
             fixture.openStore();
             for (int index = firstIndex; index < firstIndex + 40; index++) {
                 PartitionLog log = fixture.observeLog(StoreFixture.createPartitionId(index % 2));
-                log.startEpoch((int) log.getLogEndOffset() + 1);
+                log.startEpoch(index + 1);
                 TestBatches.appendBatch(log, TestBatches.Sequence.NONE, 1, 40_000);
                 fixture.awaitDurable();
             }

@@ -81,6 +81,18 @@ class ManifestTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest.0", "manifest.1"})
+    void bytesAfterTheEndOfOneCopyLoseNothing(String path) throws IOException {
+        writeManifestWithEntries();
+        fixture.disk.replaceFile(
+                path, FileIo.concatenateBuffers(List.of(fixture.disk.readFile(path), ByteBuffer.allocate(100))));
+
+        fixture.openStore();
+
+        assertLogIsIntact();
+    }
+
     @Test
     void copiesWithDamageInDifferentFramesAreCombinedAndRestored() throws IOException {
         writeManifestWithEntries();

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * Reads the manifest at start-up, each frame from whichever copy has it intact. Blocks.
  *
  * <p>{@link ManifestWriter} starts an entry in the second copy only after it has synced it in the first. An incomplete entry
- * is therefore a torn write if the second copy ends just before it, and lost synced data otherwise.
+ * is therefore a torn write if the second copy ends just before it, and no entry at all if the first one does. Otherwise
+ * it is lost synced data.
  */
 public final class ManifestReader {
     private static final Logger LOG = LoggerFactory.getLogger(ManifestReader.class);
@@ -131,7 +132,7 @@ public final class ManifestReader {
                 endPosition = position;
             }
         }
-        if (endPosition == 0 || (sizeBytes > endPosition && second.sizeBytes != endPosition)) {
+        if (endPosition == 0 || copies.stream().noneMatch(copy -> copy.sizeBytes == endPosition)) {
             throw new DamagedDataException("neither of paths=" + ManifestWriter.PATHS + " has the entry at position="
                     + endPosition + " intact");
         }
