@@ -218,10 +218,7 @@ final class AppendQueue {
         }
         PartitionLog log = leader.getLog();
         leader.fillOffsetGap();
-        long reportedOffset = log.getLogEndOffset();
-        if (prefix != null) {
-            reportedOffset = prefix.endOffset() == reportedOffset ? prefix.baseOffset() : -1;
-        }
+        long reportedOffset = prefix == null ? log.getLogEndOffset() : prefix.baseOffset();
         writeBatch(
                 prefix == null ? waiting.bytes() : prefix.remainder(),
                 context.clock().getActiveMs());

@@ -3,7 +3,7 @@ package io.epochlog.replication;
 /**
  * The outcome of {@link PartitionLeader#append}.
  *
- * @param baseOffset -1 unless the status is {@code COMMITTED} and the records have consecutive offsets
+ * @param baseOffset -1 unless the status is {@code COMMITTED}
  * @param sequenceReused whether the log holds other records under the batch's sequences, which is a client's bug
  */
 public record AppendResult(Status status, long baseOffset, boolean sequenceReused) {
@@ -15,8 +15,6 @@ public record AppendResult(Status status, long baseOffset, boolean sequenceReuse
     public enum Status {
         /** The batch, or the original that it repeats, is committed. */
         COMMITTED,
-        /** The batch has the sequences of committed records that retention has deleted. */
-        OLD_DUPLICATE,
         /** The batch may or may not be appended and commit later. */
         NOT_LEADER,
         /** Refused before appending (R4). */

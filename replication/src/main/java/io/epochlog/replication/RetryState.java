@@ -1,13 +1,8 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.ProducerBatch;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class RetryState {
     private static final int MAX_ENTRY_COUNT = 16;
 
-    /** More than the five batches that a client has in flight, and so may renumber. */
-    private static final int MAX_RENUMBERED_BATCH_COUNT = 8;
-
     private record Refusal(ProducerBatch batch, long connectionId) {}
 
     /** Retriable refusals that no lower batch has followed, ascending. */
     private final List<Refusal> refusals = new ArrayList<>();
-
-    /** The last batch that failed with this match, which names a stored record. */
-    private final SequencedMap<BatchMatch, Refusal> failedCopies = new LinkedHashMap<>();
 
     /** The end of the appended batches whose last answer was an error, or -1. */
     private long undecidedEndOffset = -1;
@@ -37,16 +26,6 @@ final class RetryState {
     /** The offset of the first such append on that connection. */
     private long connectionStartOffset;
 
-    /** The last producer epoch in which a batch with a nonzero sequence failed. */
-    private short laterFailureEpoch = -1;
-
-    /** The checksums of the batches that failed with {@code lastPossibleMatch}. */
-    private final Set<Integer> failedChecksums = new HashSet<>();
-
-    /** The highest producer epoch of a possibly renumbered batch. */
-    private short highestPossibleEpoch;
-
-    private @Nullable BatchMatch lastPossibleMatch;
     private boolean sequenceReused;
     private @Nullable ProducerBatch oversizedBatch;
     private int sizeRefusalCount;
@@ -68,7 +47,6 @@ final class RetryState {
 
     void clearRefusals() {
         refusals.clear();
-        failedCopies.clear();
     }
 
     /** Follows {@link #removeRefusalsFrom}. The lowest batches are kept, because the client retries those first. */
@@ -115,47 +93,6 @@ final class RetryState {
         if (!isCurrentConnection(batchConnectionId)) {
             connectionId = batchConnectionId;
             connectionStartOffset = logEndOffset;
-        }
-    }
-
-    /**
-     * Returns false, and adds nothing, if enough other batches have failed with this match. A delayed copy from an epoch
-     * that the client has left precedes those failures, so they do not show that it is new.
-     */
-    boolean addPossiblyRenumbered(BatchMatch match, short epoch, int checksum) {
-        if (epoch < highestPossibleEpoch) {
-            return true;
-        }
-        highestPossibleEpoch = epoch;
-        if (!match.equals(lastPossibleMatch)) {
-            lastPossibleMatch = match;
-            failedChecksums.clear();
-        }
-        return failedChecksums.contains(checksum)
-                || (failedChecksums.size() < MAX_RENUMBERED_BATCH_COUNT && failedChecksums.add(checksum));
-    }
-
-    /** Returns whether a batch with this match has failed on this connection, in an epoch that the client has left. */
-    boolean hasFailedCopy(BatchMatch match, ProducerBatch batch, long batchConnectionId) {
-        Refusal failure = failedCopies.get(match);
-        return failure != null
-                && failure.batch().epoch() != batch.epoch()
-                && failure.connectionId() == batchConnectionId;
-    }
-
-    /** The client can leave {@code epoch} for this failure, and renumber its first batch without reading that answer. */
-    void addLaterFailure(short epoch) {
-        laterFailureEpoch = epoch;
-        failedCopies.values().removeIf(failure -> failure.batch().epoch() == epoch);
-    }
-
-    void addFailedCopy(BatchMatch match, ProducerBatch batch, long batchConnectionId) {
-        if (batch.epoch() == laterFailureEpoch) {
-            return;
-        }
-        failedCopies.put(match, new Refusal(batch, batchConnectionId));
-        if (failedCopies.size() > MAX_ENTRY_COUNT) {
-            failedCopies.pollFirstEntry();
         }
     }
 

@@ -122,35 +122,22 @@ final class SequencePolicy {
 
     private Decision decideByContent(Attempt attempt, SequenceCheck check, BatchMatch match) {
         return switch (match) {
-            // Evidence for not appending: every record equals one in the log. If retention has deleted the original,
-            // only its exact sequence range remains to compare.
+            // Evidence for not appending: every record equals one in the log, or the digest of a deleted batch.
             case BatchMatch.Stored(long baseOffset, long endOffset) -> {
                 attempt.state().markDecided(endOffset);
                 yield new Decision.Acknowledge(endOffset, new AppendResult(Status.COMMITTED, baseOffset));
             }
             // Evidence for not appending the first records: they equal the producer's last ones in the log.
             case BatchMatch.StoredPrefix prefix -> {
-                Status violation = leader.findLimitViolation(prefix.remainder());
+                leader.fillOffsetGap();
+                // A response has one base offset, so the remainder must directly follow the stored records.
+                Status violation = prefix.endOffset() == leader.getLog().getLogEndOffset()
+                        ? leader.findLimitViolation(prefix.remainder())
+                        : Status.CONFLICT;
                 yield violation == null ? new Decision.AppendRemainder(prefix) : failBatch(attempt, violation);
             }
-            // Evidence for not appending: below the log start, which is committed, the producer's epoch had every
-            // sequence from 0 to past these. A gap is a sequence that the producer has not reached.
-            case BatchMatch.Deleted() ->
-                check instanceof SequenceCheck.Gap
-                        ? failBatch(attempt, Status.CONFLICT)
-                        : new Decision.Acknowledge(0, new AppendResult(Status.OLD_DUPLICATE, -1));
             case BatchMatch.LowerEpoch() -> failBatch(attempt, Status.STALE_PRODUCER_EPOCH);
             case BatchMatch.Conflict _ -> failBatch(attempt, Status.CONFLICT);
-            case BatchMatch.Renumbered _ -> decidePossibleCopy(attempt, check, match);
-            case BatchMatch.PossiblyRenumbered _ ->
-                attempt.state()
-                                .addPossiblyRenumbered(
-                                        match,
-                                        attempt.header().epoch(),
-                                        BatchHeader.getChecksum(
-                                                attempt.waiting().bytes()))
-                        ? failBatch(attempt, Status.CONFLICT)
-                        : decideNewRecords(attempt, check);
             // On one connection the client has read the answer to the stored batch, so it is not retrying that.
             case BatchMatch.OtherTimestamp(long storedOffset) ->
                 attempt.state()
@@ -158,27 +145,10 @@ final class SequencePolicy {
                                                 storedOffset, attempt.waiting().connectionId())
                                 && !attempt.state().hasUndecidedBatch()
                         ? decideNewRecords(attempt, check)
-                        : decidePossibleCopy(attempt, check, match);
+                        : failBatch(attempt, Status.CONFLICT);
             case BatchMatch.Absent _ -> decideNewRecords(attempt, check);
             case BatchMatch.Unreadable() -> requestRetry(attempt);
         };
-    }
-
-    /**
-     * Appending a copy would duplicate it, and acknowledging new records would lose them. The client drops a failed batch
-     * and starts another epoch, so the same content after that is new; failing it again would never end.
-     */
-    private Decision decidePossibleCopy(Attempt attempt, SequenceCheck check, BatchMatch match) {
-        long connectionId = attempt.waiting().connectionId();
-        if (attempt.state().hasFailedCopy(match, attempt.header(), connectionId)) {
-            return decideNewRecords(attempt, check);
-        }
-        Decision decision = failBatch(attempt, Status.CONFLICT);
-        // A later batch can be renumbered again, for the failure of an earlier one, before its own answer is read.
-        if (decision instanceof Decision.Fail && attempt.header().firstSequence() == 0) {
-            attempt.state().addFailedCopy(match, attempt.header(), connectionId);
-        }
-        return decision;
     }
 
     /** Appends out of sequence only if the batch cannot be a delayed copy that its client has given up. */
@@ -208,9 +178,6 @@ final class SequencePolicy {
             return requestRetry(attempt);
         }
         state.markDecided(Long.MAX_VALUE);
-        if (attempt.header().firstSequence() != 0) {
-            state.addLaterFailure(attempt.header().epoch());
-        }
         boolean unsplittable =
                 status == Status.TOO_LARGE && state.addSizeRefusal(attempt.header()) >= MAX_SIZE_REFUSAL_COUNT;
         return new Decision.Fail(unsplittable ? Status.UNSPLITTABLE : status);

@@ -23,7 +23,7 @@ class ReassignmentThrottleTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, 4, NodeSettings.FIXED_LEADERS);
     private final PartitionId partitionId = new PartitionId(new UUID(1, 1), 0);
-    private long startMs;
+    private long startNanos;
 
     @BeforeEach
     void startReassignment() {
@@ -41,7 +41,7 @@ class ReassignmentThrottleTest {
         simulation.runUntil(() -> cluster.findBroker(0).findLog(partitionId).getSizeBytes() > 100_000, 300_000);
         producer.setStopped(true);
         sendRequest(new ControllerRequest.SetReassignmentThrottle(BYTES_PER_SECOND));
-        startMs = simulation.getNowMs();
+        startNanos = simulation.getNowNanos();
         sendRequest(new ControllerRequest.Reassign(partitionId, List.of(0, 1, 3)));
     }
 
@@ -54,7 +54,8 @@ class ReassignmentThrottleTest {
             simulation.runForMs(1);
             if (cluster.getCount(SENT_BYTES) > earlierBytes) {
                 assertThat(earlierBytes)
-                        .isLessThanOrEqualTo((simulation.getNowMs() - startMs) * BYTES_PER_SECOND / 1_000);
+                        .isLessThanOrEqualTo(
+                                (simulation.getNowNanos() - startNanos) * BYTES_PER_SECOND / 1_000_000_000);
                 assertThat(cluster.getCount(SENT_BYTES) - earlierBytes).isLessThan(5 * BYTES_PER_SECOND);
             }
         }

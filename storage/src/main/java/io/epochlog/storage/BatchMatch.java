@@ -8,35 +8,20 @@ import java.nio.ByteBuffer;
  * retry, never leaves epoch 0.
  */
 public sealed interface BatchMatch {
-    /**
-     * Every record has an equal one below {@code endOffset}, or retention deleted a batch with exactly these sequences.
-     * {@code baseOffset} is -1 if their offsets are not consecutive.
-     */
+    /** Every record has an equal one, at the consecutive offsets from {@code baseOffset} to {@code endOffset}. */
     record Stored(long baseOffset, long endOffset) implements BatchMatch {}
 
-    /** The first records equal the producer's last ones. {@code remainder} is a batch of the others. */
+    /** The first records equal the producer's last ones, at consecutive offsets. {@code remainder} is a batch of the others. */
     record StoredPrefix(long baseOffset, long endOffset, ByteBuffer remainder) implements BatchMatch {}
-
-    /** The log held records with these sequences, and retention has deleted them and five later batches. */
-    record Deleted() implements BatchMatch {}
 
     /** Not all records are stored, and the log holds a higher epoch of the producer. */
     record LowerEpoch() implements BatchMatch {}
 
-    /** An acknowledgement could lose records, and an append could duplicate or reorder some. */
+    /** An acknowledgement could lose records or report wrong offsets, and an append could duplicate or reorder some. */
     record Conflict(boolean sequenceReused) implements BatchMatch {}
-
-    /** The batch begins with the content and timestamps that a lower producer epoch has from {@code storedOffset}. */
-    record Renumbered(long storedOffset) implements BatchMatch {}
 
     /** The batch at {@code storedOffset} has the same content under the same sequence, but another timestamp. */
     record OtherTimestamp(long storedOffset) implements BatchMatch {}
-
-    /**
-     * The batch is old enough to have been sent before in a lower epoch. A batch of that epoch
-     * either follows skipped sequences, which may have been this batch's, or has its record count and is deleted.
-     */
-    record PossiblyRenumbered(long lastBatchOffset) implements BatchMatch {}
 
     /** No record is stored. {@code sequenceReused} means that other records have some of the sequences. */
     record Absent(boolean sequenceReused) implements BatchMatch {}

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the {@link BatchMatch} of a received batch from its producer's batches, which it is given newest first. It
  * decodes records, so it runs on a reader thread; one thread uses it at a time.
+ *
+ * <p>The result is {@code Stored} or {@code Absent} only on proof. docs/producers.md argues which batches can be the original of
+ * a renumbered one.
  */
 final class BatchMatcher {
     /** A batch that takes more work than this to compare is a conflict. A retry takes one read. */
@@ -14,30 +17,40 @@ final class BatchMatcher {
 
     private static final long MAX_DECODED_BYTES = 1L << 30;
 
-    /** A client renumbers only unacknowledged batches, which are among its last ones. */
-    private static final int MAX_LOWER_EPOCH_BATCH_COUNT = 64;
+    /** How many of the producer's last batches in lower epochs are compared, whatever their leader epochs. */
+    private static final int RECENT_BATCH_COUNT = 64;
 
-    /** How many of those are compared regardless of their timestamps, which an application can set in any order. */
-    private static final int MIN_LOWER_EPOCH_BATCH_COUNT = 16;
+    /**
+     * A client renumbers only unacknowledged batches, and has at most five at one leader. It can wait for a former leader's
+     * answer while it writes to the next, so the last batches of every leader epoch are compared.
+     */
+    private static final int BATCHES_PER_LEADER_EPOCH = 16;
 
-    /** Each new epoch drops a failed batch. Unlike a leader's count of failures, this bound survives elections. */
-    private static final int MAX_RENUMBERING_EPOCH_COUNT = 16;
+    /** See {@link #checkSkippedSequences}. Each new epoch drops a failed batch, and at most four precede one in flight. */
+    private static final int MAX_REORDERING_EPOCH_COUNT = 8;
 
     private final ByteBuffer batch;
     private final ProducerBatch received;
     private final ProducerBatch latest;
+    private final long minTimestampMs;
     private final BitSet equalRecords = new BitSet();
     private @Nullable ProducerBatch previous;
     private @Nullable ProducerBatch oldestInEpoch;
-    private @Nullable RecordFingerprint firstRecord;
     private long baseOffset = -1;
     private long endOffset = -1;
-    private long renumberedOffset = -1;
     private long otherTimestampOffset = -1;
     private long otherEpochOffset = -1;
     private int readCount;
     private long decodedBytes;
     private int lowerEpochBatchCount;
+    private int leaderEpoch;
+    private int leaderEpochBatchCount;
+
+    /** Whether {@code previous} is of a lower epoch, and not older than the received batch. */
+    private boolean previousMayBeSuccessor;
+
+    /** Whether a batch later than {@code previous} had already ended the search for the original. */
+    private boolean previousSuperseded;
 
     /** Whether a stored batch of the same epoch has some of the sequences. */
     private boolean overlapping;
@@ -45,17 +58,16 @@ final class BatchMatcher {
     /** Whether such a batch has other content under one of them. */
     private boolean sequenceReused;
 
-    private boolean possiblyRenumbered;
     private boolean ambiguous;
     private boolean restarted;
     private boolean storedSequencesReused;
-    private boolean olderBatchesDeleted;
 
-    /** Whether the search has passed the position that an original would normally have. */
+    /** Whether the search has passed the oldest position that an original can have. */
     private boolean originalPassed;
 
-    /** {@code latest} is the producer's last batch in the log. */
-    BatchMatcher(ByteBuffer batch, ProducerBatch latest) {
+    /** {@code latest} is the producer's last batch in the log, and {@code minTimestampMs} the lowest in {@code batch}. */
+    BatchMatcher(ByteBuffer batch, long minTimestampMs, ProducerBatch latest) {
+        this.minTimestampMs = minTimestampMs;
         this.batch = batch;
         this.latest = latest;
         received = ProducerBatch.readFrom(batch);
@@ -63,7 +75,7 @@ final class BatchMatcher {
 
     /** Returns whether no older batch can change the result. */
     boolean isDecided() {
-        return isStored() || isOverLimit() || lowerEpochBatchCount >= MAX_LOWER_EPOCH_BATCH_COUNT;
+        return isStored() || isOverLimit() || (lowerEpochBatchCount > 0 && (ambiguous || isStale()));
     }
 
     /** Returns whether older batches are worth reading the segment index for. */
@@ -71,20 +83,31 @@ final class BatchMatcher {
         return !isDecided() && !originalPassed;
     }
 
+    /** Returns whether older batches are irrelevant if all their timestamps are below those of the received one. */
+    boolean needsOnlyEqualTimestamps() {
+        return lowerEpochBatchCount > 0 && !previousMayBeSuccessor;
+    }
+
     /** Adds the next older batch. If the result is true, {@link #addRecords} or {@link #addDeletedRecords} follows. */
-    boolean addHeader(ProducerBatch stored) {
+    boolean addHeader(ProducerBatch stored, int storedLeaderEpoch) {
         storedSequencesReused |= previous != null
                 && previous.epoch() == stored.epoch()
                 && stored.getIndex(previous.firstSequence()) < stored.recordCount();
         checkSkippedSequences(stored);
         previous = stored;
+        previousMayBeSuccessor = false;
+        previousSuperseded = originalPassed;
         boolean sharesSequences = stored.countSharedSequences(received) > 0;
         if (stored.epoch() < received.epoch()) {
             lowerEpochBatchCount++;
-            return sharesSequences
-                    || !originalPassed
-                    || (stored.recordCount() == received.recordCount()
-                            && lowerEpochBatchCount <= MIN_LOWER_EPOCH_BATCH_COUNT);
+            // The leader epoch is -1 where the history is pruned.
+            leaderEpochBatchCount =
+                    storedLeaderEpoch == leaderEpoch && leaderEpoch >= 0 ? leaderEpochBatchCount + 1 : 1;
+            leaderEpoch = storedLeaderEpoch;
+            // Sequence 0 was the client's oldest unacknowledged record, and it was new. So were all later ones.
+            originalPassed |= stored.firstSequence() == 0;
+            return lowerEpochBatchCount <= RECENT_BATCH_COUNT
+                    || (!previousSuperseded && leaderEpochBatchCount <= BATCHES_PER_LEADER_EPOCH);
         }
         if (stored.epoch() > received.epoch()) {
             return false;
@@ -105,15 +128,32 @@ final class BatchMatcher {
         }
     }
 
-    /** Adds a batch below the log start, whose timestamps were at most {@code maxTimestampMs}. */
-    void addDeletedRecords(ProducerBatch stored, long maxTimestampMs) {
+    /** Returns whether the records of {@code stored} can matter, given that no timestamp exceeds {@code maxTimestampMs}. */
+    boolean needsRecords(ProducerBatch stored, long maxTimestampMs) {
+        return maxTimestampMs >= minTimestampMs || stored.countSharedSequences(received) > 0;
+    }
+
+    /** Adds a batch whose records no longer exist, and whose timestamps were at most {@code maxTimestampMs}. */
+    void addDeletedRecords(ProducerBatch stored, @Nullable BatchDigest digest, long maxTimestampMs)
+            throws RecordFormatException {
         if (stored.epoch() < received.epoch()) {
-            originalPassed |= maxTimestampMs < BatchHeader.getBaseTimestampMs(batch, 0);
-            possiblyRenumbered |= !originalPassed && stored.recordCount() == received.recordCount();
-        } else if (stored.firstSequence() == received.firstSequence()
-                && stored.recordCount() == received.recordCount()
-                && !sequenceReused
-                && !ambiguous) {
+            ambiguous |= !previousSuperseded && maxTimestampMs >= minTimestampMs;
+            return;
+        }
+        int firstIndex = received.getIndex(stored.firstSequence());
+        if (digest == null || firstIndex < 0) {
+            ambiguous |= !previousSuperseded;
+            return;
+        }
+        BatchDigest receivedDigest;
+        try (RecordCursor cursor = new RecordCursor(batch)) {
+            cursor.skipRecords(firstIndex);
+            receivedDigest = BatchDigest.computeFrom(cursor, received.epoch());
+            decodedBytes += cursor.getPosition();
+        }
+        if (receivedDigest.firstContentHash() != digest.firstContentHash()) {
+            sequenceReused = true;
+        } else if (firstIndex == 0 && stored.recordCount() == received.recordCount() && receivedDigest.equals(digest)) {
             equalRecords.set(0, received.recordCount());
             baseOffset = stored.baseOffset();
             endOffset = stored.getEndOffset();
@@ -122,9 +162,10 @@ final class BatchMatcher {
         }
     }
 
-    /** Notes that retention has deleted batches of {@code epoch}, which held every sequence below the listed ones. */
-    void markEpochStartDeleted(short epoch) {
-        olderBatchesDeleted = epoch == received.epoch();
+    /** Notes that the producer can have had older batches, whose timestamps were at most {@code maxTimestampMs}. */
+    void addUnlistedBatches(long maxTimestampMs) {
+        // In epoch 0, a retry can have new timestamps.
+        ambiguous |= !originalPassed && (received.epoch() == 0 || maxTimestampMs >= minTimestampMs);
     }
 
     /** Returns the batch to pass to {@link #addSuccessor}, if the received one may restart the sequences of its epoch. */
@@ -140,9 +181,10 @@ final class BatchMatcher {
 
     BatchMatch computeMatch() throws RecordFormatException {
         if (isStored()) {
-            return new BatchMatch.Stored(baseOffset, endOffset);
+            // A response has one base offset, to which clients add each record's index, even if it is -1.
+            return baseOffset < 0 ? new BatchMatch.Conflict(false) : new BatchMatch.Stored(baseOffset, endOffset);
         }
-        if (received.epoch() < latest.epoch()) {
+        if (isStale()) {
             return new BatchMatch.LowerEpoch();
         }
         if (isOverLimit()) {
@@ -150,23 +192,15 @@ final class BatchMatcher {
         }
         int prefixCount = equalRecords.nextClearBit(0);
         if (prefixCount > 0
+                && baseOffset >= 0
                 && prefixCount == equalRecords.length()
                 && prefixCount == received.getIndex(latest.getLastSequence()) + 1) {
             return new BatchMatch.StoredPrefix(baseOffset, endOffset, BatchSuffix.copyRecordsFrom(batch, prefixCount));
         }
-        if (olderBatchesDeleted && !originalPassed && !overlapping) {
-            return new BatchMatch.Deleted();
-        }
+        checkSkippedSequences(null);
         // A batch from a skipped range would follow its successors.
         if (!equalRecords.isEmpty() || ambiguous || (isSkipped() && !restarted)) {
             return new BatchMatch.Conflict(sequenceReused);
-        }
-        if (renumberedOffset >= 0) {
-            return new BatchMatch.Renumbered(renumberedOffset);
-        }
-        checkSkippedSequences(null);
-        if (possiblyRenumbered && received.epoch() - latest.epoch() <= MAX_RENUMBERING_EPOCH_COUNT) {
-            return new BatchMatch.PossiblyRenumbered(latest.baseOffset());
         }
         // Only sarama rebuilds a batch under a new epoch, and it also reuses sequences.
         long rebuiltOffset = Math.max(otherTimestampOffset, storedSequencesReused ? otherEpochOffset : -1);
@@ -176,14 +210,17 @@ final class BatchMatcher {
     }
 
     /**
-     * Normally the stored batches are a prefix of the renumbered ones, so it suffices to compare the first. After skipped
-     * sequences the first can be absent, and a stored one would follow it unread.
+     * A client that retries out of order can renumber a batch that the log has skipped, which would then follow its successors.
+     * The usual cause of a gap is a recreated topic or a forced election, so the failures end even if timestamps are constant.
      */
     private void checkSkippedSequences(@Nullable ProducerBatch predecessor) {
-        if (previous == null || previous.epoch() >= received.epoch() || originalPassed || isDecided()) {
+        if (previous == null
+                || !previousMayBeSuccessor
+                || originalPassed
+                || received.epoch() - previous.epoch() > MAX_REORDERING_EPOCH_COUNT) {
             return;
         }
-        possiblyRenumbered |= (predecessor != null && predecessor.epoch() == previous.epoch())
+        ambiguous |= (predecessor != null && predecessor.epoch() == previous.epoch())
                 ? predecessor.getIndex(previous.firstSequence()) > predecessor.recordCount()
                 : previous.firstSequence() != 0;
     }
@@ -206,11 +243,10 @@ final class BatchMatcher {
     }
 
     private void compareWithLowerEpoch(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
-        long storedTimestampMs = BatchHeader.getMaxTimestampMs(storedBatch, 0);
-        // A renumbered batch keeps its timestamps, so its original follows the batches with lower ones.
-        originalPassed |= storedTimestampMs < BatchHeader.getBaseTimestampMs(batch, 0);
-        if (storedTimestampMs >= BatchHeader.getBaseTimestampMs(batch, 0)) {
-            findRenumberedRecords(stored, storedBatch);
+        // A renumbered record keeps its timestamp, but not its batch or its index: librdkafka expires single records.
+        if (BatchHeader.getMaxTimestampMs(storedBatch, 0) >= minTimestampMs) {
+            previousMayBeSuccessor = true;
+            ambiguous |= received.recordCount() > RecordFingerprint.MAX_RECORD_COUNT || sharesRecord(storedBatch);
         }
         if (stored.countSharedSequences(received) > 0
                 && !compareRecords(storedBatch, stored.getIndex(received.firstSequence()))
@@ -221,20 +257,12 @@ final class BatchMatcher {
         }
     }
 
-    /** librdkafka expires single records, so a renumbered batch can begin inside its original and extend past it. */
-    private void findRenumberedRecords(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
-        if (firstRecord == null) {
-            firstRecord = RecordFingerprint.readFirstRecord(batch);
-        }
-        int storedIndex;
-        try (RecordCursor cursor = new RecordCursor(storedBatch)) {
-            storedIndex = firstRecord.findRecord(cursor) ? cursor.getOffsetDelta() : -1;
-            decodedBytes += cursor.getPosition();
-        }
-        int sharedCount = Math.min(received.recordCount(), stored.recordCount() - storedIndex);
-        if (storedIndex >= 0
-                && compareRecords(storedBatch, storedIndex).identical().cardinality() == sharedCount) {
-            renumberedOffset = stored.baseOffset() + storedIndex;
+    private boolean sharesRecord(ByteBuffer storedBatch) throws RecordFormatException {
+        try (RecordCursor receivedCursor = new RecordCursor(batch);
+                RecordCursor storedCursor = new RecordCursor(storedBatch)) {
+            boolean shared = RecordFingerprint.sharesRecord(receivedCursor, received.recordCount(), storedCursor);
+            decodedBytes += receivedCursor.getPosition() + storedCursor.getPosition();
+            return shared;
         }
     }
 
@@ -242,6 +270,10 @@ final class BatchMatcher {
         RecordComparison comparison = RecordComparison.compareRecords(batch, storedBatch, indexShift);
         decodedBytes += comparison.decodedBytes();
         return comparison;
+    }
+
+    private boolean isStale() {
+        return received.epoch() < latest.epoch();
     }
 
     private boolean isSkipped() {

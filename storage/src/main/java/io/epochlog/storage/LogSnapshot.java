@@ -26,10 +26,6 @@ public record LogSnapshot(
         this(offset, history, producerState, null, null);
     }
 
-    LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState, @Nullable ProducerRun producerFile) {
-        this(offset, history, producerState, producerFile, null);
-    }
-
     LogSnapshot withProducers(ProducerRun run) {
         ByteBuffer content = run.content();
         return content != null

@@ -1,7 +1,6 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.TopicConfig;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,16 +19,13 @@ import org.slf4j.LoggerFactory;
 final class ProducerBatchSearch {
     private static final Logger LOG = LoggerFactory.getLogger(ProducerBatchSearch.class);
 
-    /** How many indexed batches, of any producer, are scanned for another epoch than the producer's last. */
-    private static final long MAX_OTHER_EPOCH_SCAN_COUNT = 1 << 20;
-
     /** Runs a task on the log's reader thread. It fails if the read fails, or the log is truncated meanwhile. */
     interface ReadExecutor {
         <T> void readFiles(StoreContext.ReadTask<T> task, Consumer<? super T> onSuccess, Runnable onFailure);
     }
 
-    private interface BatchVisitor {
-        void visitBatch(ByteBuffer batch) throws RecordFormatException;
+    private interface MatcherUpdate {
+        void updateMatcher(SegmentReader reader) throws DamagedDataException, RecordFormatException;
     }
 
     private interface DecodingTask<T> {
@@ -54,11 +50,14 @@ final class ProducerBatchSearch {
 
     private boolean entryListed;
 
-    /** Whether older batches may belong to the received batch's epoch, which is searched to its start. */
-    private boolean inReceivedEpoch;
+    /** The {@code listedOffset} below which the timestamps were last checked. */
+    private long timestampCheckOffset = -1;
+
+    /** The lowest timestamp in the received batch, once that is decoded. */
+    private @Nullable Long minTimestampMs;
 
     private boolean exhausted;
-    private long scannedCount;
+    private boolean reachedDroppedSegments;
 
     ProducerBatchSearch(
             LogState log, TailCache cache, ReadExecutor reads, ByteBuffer batch, Consumer<BatchMatch> callback) {
@@ -74,38 +73,65 @@ final class ProducerBatchSearch {
 
     /** Proceeds to the next read, whose completion calls this again. */
     void continueSearch() {
+        if (minTimestampMs == null) {
+            runTask(_ -> findMinTimestampMs(), timestampMs -> {
+                minTimestampMs = timestampMs;
+                continueSearch();
+            });
+            return;
+        }
         do {
             while (!listedBatches.isEmpty() && (matcher == null || !matcher.isDecided())) {
                 ProducerBatch stored = listedBatches.removeFirst();
                 if (matcher == null) {
-                    matcher = new BatchMatcher(batch, stored);
+                    matcher = new BatchMatcher(batch, minTimestampMs, stored);
                 }
-                inReceivedEpoch &= stored.epoch() == BatchHeader.getProducerEpoch(batch, 0);
-                if (!matcher.addHeader(stored)) {
-                    continue;
-                }
-                if (stored.getEndOffset() > log.getLogStartOffset()) {
-                    readBatch(stored, matcher::addRecords, this::continueSearch);
+                if (matcher.addHeader(stored, log.getHistory().findEpochAt(stored.baseOffset()))
+                        && matcher.needsRecords(stored, findKnownTimestampBound(stored))) {
+                    compareBatch(matcher, stored);
                     return;
                 }
-                matcher.addDeletedRecords(stored, findMaxTimestampMs(stored));
             }
         } while (needsOlderBatches() && listCachedBatches());
         if (!needsOlderBatches()) {
             completeSearch();
         } else if (!entryListed) {
             listEntry();
-        } else if (listedOffset > log.getStoredLog().start().offset()) {
-            listIndexedBatches();
-        } else {
+        } else if (listedOffset <= log.getStoredLog().start().offset()) {
             listStartEntry();
+        } else if (matcher != null && matcher.needsOnlyEqualTimestamps() && timestampCheckOffset != listedOffset) {
+            checkOlderTimestamps(minTimestampMs);
+        } else {
+            listIndexedBatches();
         }
     }
 
+    private long findMinTimestampMs() throws RecordFormatException {
+        long timestampMs = Long.MAX_VALUE;
+        try (RecordCursor cursor = new RecordCursor(batch)) {
+            while (cursor.hasRemaining()) {
+                cursor.skipRecords(1);
+                timestampMs = Math.min(timestampMs, cursor.getTimestampMs());
+            }
+        }
+        return timestampMs;
+    }
+
+    /** Ends the search if all unlisted records, of any producer, are older than {@code timestampMs}. */
+    private void checkOlderTimestamps(long timestampMs) {
+        StoredLog storedLog = log.getStoredLog();
+        long endOffset = listedOffset;
+        timestampCheckOffset = endOffset;
+        runTask(
+                reader -> new StoredProducers(reader, partitionId, storedLog).findMaxTimestampMsBelow(endOffset),
+                maxTimestampMs -> {
+                    exhausted = Math.max(maxTimestampMs, findMaxTimestampMsBelow(storedLog, 0)) < timestampMs;
+                    continueSearch();
+                });
+    }
+
     private boolean needsOlderBatches() {
-        return !exhausted
-                && (matcher == null || matcher.needsOlderBatches())
-                && (inReceivedEpoch || scannedCount < MAX_OTHER_EPOCH_SCAN_COUNT);
+        return !exhausted && (matcher == null || matcher.needsOlderBatches());
     }
 
     private boolean listCachedBatches() {
@@ -127,7 +153,6 @@ final class ProducerBatchSearch {
         runTask(reader -> new StoredProducers(reader, partitionId, storedLog).findEntry(producerId), entry -> {
             entryListed = true;
             exhausted = entry.isEmpty() || (!entry.isFull() && entry.getEpoch() == 0);
-            inReceivedEpoch = entry.isFull() && entry.getEpoch() == BatchHeader.getProducerEpoch(batch, 0);
             addBatches(entry.listBatches());
             continueSearch();
         });
@@ -141,7 +166,6 @@ final class ProducerBatchSearch {
                 range -> {
                     addBatches(range.batches());
                     listedOffset = range.startOffset();
-                    scannedCount += range.scannedCount();
                     continueSearch();
                 });
     }
@@ -150,9 +174,7 @@ final class ProducerBatchSearch {
         StoredLog storedLog = log.getStoredLog();
         runTask(reader -> new StoredProducers(reader, partitionId, storedLog).findStartEntry(producerId), entry -> {
             exhausted = true;
-            if (matcher != null && entry.isFull() && entry.isContinuous()) {
-                matcher.markEpochStartDeleted(entry.getEpoch());
-            }
+            reachedDroppedSegments = storedLog.start().offset() > 0;
             addBatches(entry.listBatches());
             continueSearch();
         });
@@ -167,38 +189,73 @@ final class ProducerBatchSearch {
         }
     }
 
-    /** Returns an upper bound of a deleted batch's timestamps. */
-    private long findMaxTimestampMs(ProducerBatch stored) {
-        CachedBatches batches = log.getCachedBatches();
-        if (stored.baseOffset() >= batches.getBaseOffset(0)) {
-            return batches.getMaxTimestampMs(batches.findIndex(stored.baseOffset()));
-        }
-        StoredLog storedLog = log.getStoredLog();
-        List<Segment> segments = storedLog.listSegmentsFrom(stored.baseOffset());
-        if (stored.baseOffset() >= storedLog.start().offset()) {
-            return segments.getFirst().maxTimestampMs();
-        }
-        // A log that was rebuilt from a snapshot has no time for its start.
-        RetentionMark mark = storedLog.start().appendTimeMs() > 0 || segments.isEmpty()
-                ? storedLog.start()
-                : segments.getFirst().marks().getFirst();
-        return mark.appendTimeMs() > 0
-                ? mark.appendTimeMs() + TopicConfig.DEFAULTS.getMaxTimestampAheadMs()
-                : Long.MAX_VALUE;
+    /** Returns an upper bound for the dropped segments and those that start below {@code offset}. */
+    private static long findMaxTimestampMsBelow(StoredLog storedLog, long offset) {
+        DroppedTimestamps timestamps = storedLog.computeTimestampsBelow(offset);
+        return timestamps == null ? Long.MAX_VALUE : timestamps.maxMs();
     }
 
-    /** Reads by the batch's last offset, because the log start can be inside it. */
-    private void readBatch(ProducerBatch stored, BatchVisitor visitor, Runnable onSuccess) {
-        long endOffset = stored.getEndOffset();
-        ByteBuffer cached = log.readCached(cache.getView(), endOffset - 1, endOffset, 0);
+    /** Returns an upper bound of the timestamps of {@code stored} that takes no read. */
+    private long findKnownTimestampBound(ProducerBatch stored) {
+        CachedBatches batches = log.getCachedBatches();
+        return stored.baseOffset() >= batches.getBaseOffset(0)
+                ? batches.getMaxTimestampMs(batches.findIndex(stored.baseOffset()))
+                : findMaxTimestampMsBelow(log.getStoredLog(), stored.getEndOffset());
+    }
+
+    /** A batch below the log start is still compared in full while it is in the cache or a segment. */
+    private void compareBatch(BatchMatcher target, ProducerBatch stored) {
         StoredLog storedLog = log.getStoredLog();
+        long maxTimestampMs = findKnownTimestampBound(stored);
+        if (stored.baseOffset() < storedLog.start().offset()
+                && log.getCachedBatches().measureBatches(cache.getView(), stored.baseOffset(), stored.getEndOffset(), 0)
+                        < 0) {
+            runUpdate(
+                    reader -> {
+                        ProducerEntry entry =
+                                new StoredProducers(reader, partitionId, storedLog).findStartEntry(producerId);
+                        target.addDeletedRecords(stored, entry.findDigest(stored.baseOffset()), maxTimestampMs);
+                    },
+                    this::continueSearch);
+            return;
+        }
+        boolean expired = stored.getEndOffset() <= log.getLogStartOffset();
+        boolean indexedInCache = stored.baseOffset() >= log.getCachedBatches().getBaseOffset(0);
+        DecodingTask<ByteBuffer> read = prepareRead(stored);
+        runUpdate(
+                reader -> {
+                    try {
+                        StoredProducers producers = new StoredProducers(reader, partitionId, storedLog);
+                        if (indexedInCache
+                                || target.needsRecords(stored, producers.findMaxTimestampMs(stored.baseOffset()))) {
+                            target.addRecords(read.run(reader));
+                        }
+                    } catch (DamagedDataException e) {
+                        if (!expired) {
+                            throw e;
+                        }
+                        // No repair restores an expired batch.
+                        target.addDeletedRecords(stored, null, maxTimestampMs);
+                    }
+                },
+                this::continueSearch);
+    }
+
+    /** Copies a cached batch at once, because only the state thread can read the cache. */
+    private DecodingTask<ByteBuffer> prepareRead(ProducerBatch stored) {
+        ByteBuffer cached = log.readCached(cache.getView(), stored.baseOffset(), stored.getEndOffset(), 0);
+        StoredLog storedLog = log.getStoredLog();
+        return reader -> cached != null
+                ? cached
+                : reader.readBatches(partitionId, storedLog, stored.baseOffset(), stored.getEndOffset(), 1)
+                        .slice();
+    }
+
+    private void runUpdate(MatcherUpdate update, Runnable onSuccess) {
         runTask(
                 reader -> {
-                    ByteBuffer bytes = cached != null
-                            ? cached
-                            : reader.readBatches(partitionId, storedLog, endOffset - 1, endOffset, 1);
-                    visitor.visitBatch(bytes.slice());
-                    return stored;
+                    update.updateMatcher(reader);
+                    return update;
                 },
                 _ -> onSuccess.run());
     }
@@ -209,10 +266,14 @@ final class ProducerBatchSearch {
             callback.accept(new BatchMatch.Absent(false));
             return;
         }
+        if (reachedDroppedSegments) {
+            source.addUnlistedBatches(findMaxTimestampMsBelow(log.getStoredLog(), 0));
+        }
         Runnable completion = () -> runTask(_ -> source.computeMatch(), callback);
         ProducerBatch successor = source.findSuccessor();
         if (successor != null && successor.getEndOffset() > log.getLogStartOffset()) {
-            readBatch(successor, source::addSuccessor, completion);
+            DecodingTask<ByteBuffer> read = prepareRead(successor);
+            runUpdate(reader -> source.addSuccessor(read.run(reader)), completion);
         } else {
             completion.run();
         }

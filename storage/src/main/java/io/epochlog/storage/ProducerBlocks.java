@@ -17,7 +17,7 @@ final class ProducerBlocks {
 
     private static final int MAGIC = 0x454C5052;
     private static final int HEADER_BYTES = 16;
-    private static final int MAX_ENTRY_BYTES = 24 + 20 * ProducerEntry.MAX_BATCH_COUNT;
+    private static final int MAX_ENTRY_BYTES = 24 + 41 * ProducerEntry.MAX_BATCH_COUNT;
 
     private ProducerBlocks() {}
 

@@ -4,8 +4,7 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +23,11 @@ final class ProducerEntry {
     /** From feature version 2: {@link #startSequence} follows the epoch. Higher bits can announce further fields. */
     private static final int START_SEQUENCE_FLAG = 1 << 17;
 
+    /** From feature version 3: an optional {@link BatchDigest} follows each batch. */
+    private static final int DIGEST_FLAG = 1 << 18;
+
     private final long producerId;
-    private final Deque<Batch> batches = new ArrayDeque<>(MAX_BATCH_COUNT + 1);
+    private final List<Batch> batches = new ArrayList<>(MAX_BATCH_COUNT);
     private short epoch;
 
     /** Whether the sequence has reached its maximum in this epoch, so that a higher sequence can be an older one. */
@@ -37,7 +39,11 @@ final class ProducerEntry {
     /** Whether a later batch of this epoch skipped or reused sequences. */
     private boolean discontinuous;
 
-    private record Batch(int firstSequence, int recordCount, long baseOffset) {
+    private record Batch(
+            int firstSequence,
+            int recordCount,
+            long baseOffset,
+            @Nullable BatchDigest digest) {
         int getLastSequence() {
             return addToSequence(firstSequence, recordCount - 1);
         }
@@ -152,7 +158,22 @@ final class ProducerEntry {
         if (batches.size() == MAX_BATCH_COUNT) {
             batches.removeFirst();
         }
-        batches.add(new Batch(firstSequence, recordCount, baseOffset));
+        batches.add(new Batch(firstSequence, recordCount, baseOffset, null));
+    }
+
+    @Nullable
+    BatchDigest findDigest(long baseOffset) {
+        return batches.stream()
+                .filter(batch -> batch.baseOffset() == baseOffset)
+                .findFirst()
+                .map(Batch::digest)
+                .orElse(null);
+    }
+
+    void setDigest(long baseOffset, BatchDigest digest) {
+        batches.replaceAll(batch -> batch.baseOffset() == baseOffset
+                ? new Batch(batch.firstSequence(), batch.recordCount(), baseOffset, digest)
+                : batch);
     }
 
     /** Adds the effect of {@code later}, which was built from batches that follow this entry's, and returns this. */
@@ -164,8 +185,10 @@ final class ProducerEntry {
         int mergedStartSequence = sameEpoch ? startSequence : later.startSequence;
         boolean mergedDiscontinuous =
                 later.discontinuous || (sameEpoch && (discontinuous || !isNextSequence(later.startSequence)));
-        later.batches.forEach(
-                batch -> addBatch(later.epoch, batch.firstSequence(), batch.recordCount(), batch.baseOffset()));
+        for (Batch batch : later.batches) {
+            addBatch(later.epoch, batch.firstSequence(), batch.recordCount(), batch.baseOffset());
+            batches.set(batches.size() - 1, batch);
+        }
         wrapped |= later.wrapped;
         startSequence = mergedStartSequence;
         discontinuous = mergedDiscontinuous;
@@ -178,18 +201,30 @@ final class ProducerEntry {
 
     void writeTo(WireWriter writer, int featureVersion) {
         writer.writeLong(producerId);
+        boolean hasDigests = featureVersion >= FeatureVersion.V3
+                && epoch >= 0
+                && batches.stream().anyMatch(batch -> batch.digest() != null);
+        int digestFlag = hasDigests ? DIGEST_FLAG : 0;
         if (featureVersion >= FeatureVersion.V2 && startSequence != 0 && !discontinuous) {
             // An earlier run can hold the sequences before this one.
-            writer.writeLong(Short.toUnsignedInt(epoch) | START_SEQUENCE_FLAG).writeLong(startSequence);
+            writer.writeLong(Short.toUnsignedInt(epoch) | START_SEQUENCE_FLAG | digestFlag)
+                    .writeLong(startSequence);
         } else {
-            writer.writeLong(isContinuous() ? epoch : epoch | DISCONTINUITY_FLAG);
+            writer.writeLong((isContinuous() ? epoch : epoch | DISCONTINUITY_FLAG) | digestFlag);
         }
         writer.writeBoolean(wrapped).writeLong(batches.size());
-        Batch previous = new Batch(0, 0, 0);
+        Batch previous = new Batch(0, 0, 0, null);
         for (Batch batch : batches) {
             writer.writeLong(batch.firstSequence() - previous.firstSequence())
                     .writeLong(batch.recordCount())
                     .writeLong(batch.baseOffset() - previous.baseOffset());
+            if (hasDigests) {
+                writer.writeBoolean(batch.digest() != null);
+                if (batch.digest() != null) {
+                    writer.writeLong(batch.digest().firstContentHash())
+                            .writeLong(batch.digest().recordsHash());
+                }
+            }
             previous = batch;
         }
     }
@@ -207,10 +242,14 @@ final class ProducerEntry {
         if (batchCount == 0) {
             throw new MalformedDataException("producerId=" + entry.producerId + " has no batches");
         }
-        Batch batch = new Batch(0, 0, 0);
+        boolean hasDigests = epochField >= 0 && (epochField & DIGEST_FLAG) != 0;
+        Batch batch = new Batch(0, 0, 0, null);
         for (int index = 0; index < batchCount; index++) {
             batch = new Batch(
-                    batch.firstSequence() + reader.readInt(), reader.readInt(), batch.baseOffset() + reader.readLong());
+                    batch.firstSequence() + reader.readInt(),
+                    reader.readInt(),
+                    batch.baseOffset() + reader.readLong(),
+                    hasDigests && reader.readBoolean() ? new BatchDigest(reader.readLong(), reader.readLong()) : null);
             entry.batches.add(batch);
         }
         return entry;

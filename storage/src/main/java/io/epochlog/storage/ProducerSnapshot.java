@@ -25,16 +25,6 @@ public record ProducerSnapshot(
         @Since(3) @Nullable DroppedTimestamps droppedTimestamps) {
     private static final long ESTIMATED_ENTRIES_PER_BLOCK = 200;
 
-    ProducerSnapshot(
-            long offset,
-            long fileId,
-            int blockCount,
-            IndexCursor indexCursor,
-            @Nullable ByteBuffer content,
-            List<ProducerRun> runs) {
-        this(offset, fileId, blockCount, indexCursor, content, runs, null);
-    }
-
     static ProducerSnapshot createInMemory(long offset, ByteBuffer content) {
         int blockCount = content.remaining() / ProducerBlocks.BLOCK_BYTES;
         return new ProducerSnapshot(

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -153,14 +154,17 @@ public final class RecordCursor implements Closeable {
         return equal;
     }
 
+    /** Returns two CRCs with different polynomials, 64 bits in all. */
     long computeContentChecksum() throws RecordFormatException {
         CRC32C checksum = new CRC32C();
+        CRC32 highChecksum = new CRC32();
         while (getContentBytes() > 0) {
             int length = requireBytes(getContentBytes());
             checksum.update(bytes, position, length);
+            highChecksum.update(bytes, position, length);
             position += length;
         }
-        return checksum.getValue();
+        return highChecksum.getValue() << 32 | checksum.getValue();
     }
 
     void copyContent(OutputStream target) throws IOException {

@@ -1,24 +1,36 @@
 package io.epochlog.storage;
 
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 
-/** Locates a record in another batch without holding its content. */
-record RecordFingerprint(long timestampMs, long contentChecksum) {
-    static RecordFingerprint readFirstRecord(ByteBuffer batch) throws RecordFormatException {
-        try (RecordCursor cursor = new RecordCursor(batch)) {
-            cursor.beginRecord();
-            return new RecordFingerprint(cursor.getTimestampMs(), cursor.computeContentChecksum());
+/** Hashes a record's content and timestamp to 64 bits, which locates it in another batch at any index. */
+final class RecordFingerprint {
+    /** Bounds the memory of {@link #sharesRecord}. librdkafka allows a million records in a batch. */
+    static final int MAX_RECORD_COUNT = 1 << 20;
+
+    private RecordFingerprint() {}
+
+    /** Returns whether one of the {@code recordCount} records of {@code received} has a fingerprint that {@code stored} has. */
+    static boolean sharesRecord(RecordCursor received, int recordCount, RecordCursor stored)
+            throws RecordFormatException {
+        long[] fingerprints = new long[recordCount];
+        for (int index = 0; index < recordCount; index++) {
+            fingerprints[index] = readFingerprint(received);
         }
-    }
-
-    /** Advances {@code cursor} past the first record with this fingerprint, and returns whether there is one. */
-    boolean findRecord(RecordCursor cursor) throws RecordFormatException {
-        while (cursor.hasRemaining()) {
-            cursor.beginRecord();
-            if (cursor.computeContentChecksum() == contentChecksum && cursor.getTimestampMs() == timestampMs) {
+        Arrays.sort(fingerprints);
+        while (stored.hasRemaining()) {
+            if (Arrays.binarySearch(fingerprints, readFingerprint(stored)) >= 0) {
                 return true;
             }
         }
         return false;
+    }
+
+    static long addToHash(long hash, long value) {
+        return ProducerTable.computeHash(hash) + value;
+    }
+
+    private static long readFingerprint(RecordCursor cursor) throws RecordFormatException {
+        cursor.beginRecord();
+        return addToHash(cursor.computeContentChecksum(), cursor.getTimestampMs());
     }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.segment.IndexPage;
 import java.io.IOException;
 import java.util.Collection;
@@ -70,25 +71,52 @@ record StoredProducers(
         return range.buildRange();
     }
 
+    /** Returns an upper bound of the timestamps in the chunk of the stored batch at {@code offset}. */
+    long findMaxTimestampMs(long offset) throws DamagedDataException {
+        return reader.selectChunks(partitionId, log.listSegmentsFrom(offset).getFirst(), offset, offset + 1, 1)
+                .getFirst()
+                .maxTimestampMs();
+    }
+
+    /** Returns an upper bound of the timestamps in the segments below {@code endOffset}, a stored batch's end. */
+    long findMaxTimestampMsBelow(long endOffset) throws DamagedDataException {
+        Segment segment = log.listSegmentsFrom(endOffset - 1).getFirst();
+        IndexPage page = reader.getIndexReader()
+                .listPages(partitionId, segment, 0, endOffset)
+                .getLast();
+        long maxTimestampMs = log.segments().stream()
+                .takeWhile(earlier -> earlier.endOffset() < endOffset)
+                .mapToLong(Segment::maxTimestampMs)
+                .reduce(page.start().maxTimestampMs(), Math::max);
+        return reader.getIndexReader().listChunks(partitionId, segment, page, 0, endOffset).stream()
+                .mapToLong(SegmentIndex.Entry::maxTimestampMs)
+                .reduce(maxTimestampMs, Math::max);
+    }
+
     /**
      * Writes the snapshot as of {@code offset}, the end of a segment. If very many producers have changed, the result is as
      * of the end of an earlier segment.
      */
     ProducerSnapshot advanceSnapshot(long offset, ProducerRunWriter writer) throws IOException, DamagedDataException {
-        return runQuery(offset, snapshot -> {
-            int maxRunCount = writer.getPolicy().allowsSeveralRuns() ? MAX_LARGE_RUNS_PER_FLUSH : Integer.MAX_VALUE;
-            PendingState state = collectChanges(snapshot, offset, writer, maxRunCount);
-            return ProducerSnapshot.createFrom(
-                    state.offset(),
-                    writer.addChanges(state.runs(), state.changes().values(), state.offset()));
-        });
+        return runQuery(offset, snapshot -> writeSnapshot(snapshot, offset, writer, false));
+    }
+
+    /** Like {@link #advanceSnapshot}, for a snapshot that replaces the segments below {@code offset}. */
+    ProducerSnapshot advanceStartSnapshot(long offset, ProducerRunWriter writer)
+            throws IOException, DamagedDataException {
+        return runDigestQuery(
+                offset, writer, snapshot -> writeSnapshot(snapshot, offset, writer, storesDigests(writer)));
     }
 
     /** Writes the state as of {@code offset}, a batch boundary, as one run; {@code overlay} covers any batches past the stored end. */
     ProducerRun exportState(long offset, Collection<ProducerEntry> overlay, ProducerRunWriter writer)
             throws IOException, DamagedDataException {
-        return runQuery(offset, snapshot -> {
+        return runDigestQuery(offset, writer, snapshot -> {
             PendingState state = collectChanges(snapshot, offset, writer, Integer.MAX_VALUE);
+            if (storesDigests(writer)) {
+                new BatchDigestReader(reader, partitionId, log)
+                        .addDigests(state.changes().values());
+            }
             overlay.forEach(entry -> state.changes()
                     .computeIfAbsent(entry.getProducerId(), ProducerEntry::new)
                     .addEntry(entry));
@@ -127,9 +155,49 @@ record StoredProducers(
         }
     }
 
+    private ProducerSnapshot writeSnapshot(
+            ProducerSnapshot base, long offset, ProducerRunWriter writer, boolean addsDigests)
+            throws IOException, DamagedDataException {
+        int maxRunCount = writer.getPolicy().allowsSeveralRuns() ? MAX_LARGE_RUNS_PER_FLUSH : Integer.MAX_VALUE;
+        PendingState state = collectChanges(base, offset, writer, maxRunCount);
+        if (addsDigests) {
+            new BatchDigestReader(reader, partitionId, log)
+                    .addDigests(state.changes().values());
+        }
+        return ProducerSnapshot.createFrom(
+                state.offset(), writer.addChanges(state.runs(), state.changes().values(), state.offset()));
+    }
+
+    private static boolean storesDigests(ProducerRunWriter writer) {
+        return writer.getPolicy().featureVersion() >= FeatureVersion.V3;
+    }
+
+    /** The recent snapshot has no digests of its own batches, so it serves only if it is large or the other data is damaged. */
+    private <T> T runDigestQuery(long offset, ProducerRunWriter writer, Query<T, IOException> query)
+            throws DamagedDataException, IOException {
+        ProducerSnapshot recent = log.recentProducers();
+        if (storesDigests(writer)
+                && isRecentSnapshotBefore(offset)
+                && recent.listRuns().stream()
+                        .noneMatch(run -> run.offset() > log.start().offset()
+                                && writer.getPolicy().isLarge(run))) {
+            try {
+                return query.computeFrom(log.startProducers());
+            } catch (DamagedDataException e) {
+                LOG.debug("Using the recent producer snapshot of partition={}: {}", partitionId, e.getMessage());
+            }
+        }
+        return runQuery(offset, query);
+    }
+
+    private boolean isRecentSnapshotBefore(long offset) {
+        return log.recentProducers().offset() > log.start().offset()
+                && log.recentProducers().offset() <= offset;
+    }
+
     private <T, E extends Exception> T runQuery(long offset, Query<T, E> query) throws DamagedDataException, E {
         ProducerSnapshot recent = log.recentProducers();
-        if (recent.offset() > log.start().offset() && recent.offset() <= offset) {
+        if (isRecentSnapshotBefore(offset)) {
             try {
                 return query.computeFrom(recent);
             } catch (DamagedDataException e) {

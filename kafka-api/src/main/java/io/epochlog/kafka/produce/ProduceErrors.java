@@ -27,7 +27,6 @@ public final class ProduceErrors {
     static @Nullable ApiError convertStatus(AppendResult.Status status) {
         return switch (status) {
             case COMMITTED -> null;
-            case OLD_DUPLICATE -> new ApiError(Errors.DUPLICATE_SEQUENCE_NUMBER, "the batch was committed earlier");
             case NOT_LEADER -> NOT_LEADER;
             case NOT_ENOUGH_REPLICAS -> new ApiError(Errors.NOT_ENOUGH_REPLICAS, "too few replicas are in sync");
             case NOT_ENOUGH_REPLICAS_AFTER_APPEND ->

@@ -56,15 +56,7 @@ class ProduceTest {
     @ParameterizedTest
     @EnumSource(
             value = AppendResult.Status.class,
-            names = {
-                "COMMITTED",
-                "OLD_DUPLICATE",
-                "STALE_PRODUCER_EPOCH",
-                "TOO_LARGE",
-                "UNSPLITTABLE",
-                "TIMESTAMP_AHEAD",
-                "CONFLICT"
-            },
+            names = {"COMMITTED", "STALE_PRODUCER_EPOCH", "TOO_LARGE", "UNSPLITTABLE", "TIMESTAMP_AHEAD", "CONFLICT"},
             mode = EnumSource.Mode.EXCLUDE)
     void mapsTransientStatusToUnchangedRetry(AppendResult.Status status) {
         assertThat(ProduceErrors.convertStatus(status).error()).isIn(RETRIED_UNCHANGED);

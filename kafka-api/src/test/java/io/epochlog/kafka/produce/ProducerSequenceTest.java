@@ -1,47 +1,23 @@
 package io.epochlog.kafka.produce;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
-import io.epochlog.kafka.TestCluster;
-import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.storage.PartitionLog;
 import io.epochlog.testkit.SimulatedDisk;
-import java.util.Map;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The decision table of docs/producers.md, and clients' request patterns. Each letter of a text is one record's value. */
-class ProducerSequenceTest {
-    private static final long PRODUCER_ID = 77;
-    private static final String RETRY = "NOT_ENOUGH_REPLICAS";
-    private static final String FAIL = "INVALID_RECORD";
-    private static final String TOO_LARGE = "MESSAGE_TOO_LARGE";
-    private static final String UNDECIDED = "NOT_ENOUGH_REPLICAS_AFTER_APPEND";
-    private static final char OVERSIZED = '#';
-
-    private final TestCluster cluster = new TestCluster();
-    private final Topic topic = cluster.createTopic("events", 1, Map.of("max.message.bytes", "20000"));
-    private int leaderId = 1;
-    private TestClient client = cluster.connectClient(leaderId);
-    private CompressionType compression = CompressionType.NONE;
-    private long timestampMs = getWallClockMs();
-    private int otherSequence;
-
+/** The decision table of docs/producers.md, and clients' request patterns. */
+class ProducerSequenceTest extends ProducerSequenceFixture {
     @Test
     void appendsEqualContentUnderNextSequence() {
         assertResult(0, 0, "a", "0");
@@ -166,22 +142,9 @@ class ProducerSequenceTest {
         assertResult(0, 0, "ab", "0");
         assertResults(0, 0, "abcd", RETRY, "0", "0");
         appendOtherRecords(1);
-        assertResults(0, 3, "de", RETRY, "-1", "-1");
-        assertResult(0, 5, "f", "6");
+        assertResults(0, 3, "de", RETRY, FAIL);
+        assertResult(0, 4, "ef", "5");
         assertThat(readValues()).isEqualTo("abcdef");
-    }
-
-    @Test
-    void answersBySequencesOnceTheOriginalIsDeleted() {
-        for (int sequence = 0; sequence < 16; sequence += 2) {
-            assertResult(0, sequence, "ab", "" + sequence);
-        }
-        deleteAllRecords();
-        assertResult(0, 6, "ab", "6");
-        assertResult(0, 14, "ab", "14");
-        assertResult(0, 0, "ab", "DUPLICATE_SEQUENCE_NUMBER");
-        assertResult(0, 14, "x", FAIL);
-        assertResults(0, Integer.MAX_VALUE - 9, "x", RETRY, FAIL);
     }
 
     @Test
@@ -266,7 +229,7 @@ class ProducerSequenceTest {
 
     @ParameterizedTest(name = "evicted={0}")
     @ValueSource(booleans = {false, true})
-    void failsRenumberedBatchOncePerStoredBatch(boolean evicted) {
+    void failsRenumberedBatchInEveryEpoch(boolean evicted) {
         assertResult(0, 0, "a", "0");
         assertResult(0, 1, "b", "1");
         timestampMs -= 5;
@@ -274,7 +237,8 @@ class ProducerSequenceTest {
         timestampMs += 5;
         appendOtherRecords(evicted ? 100 : 0);
         assertResults(1, 0, "b", FAIL, FAIL);
-        assertResult(2, 0, "b", "" + getLog().getLogEndOffset());
+        assertResult(2, 0, "b", FAIL);
+        assertAppended(3, 0, "d");
     }
 
     /** librdkafka drops the expired records of a batch, and renumbers the others together with newer ones. */
@@ -300,21 +264,7 @@ class ProducerSequenceTest {
     }
 
     @Test
-    void failsRenumberedBatchWhoseOriginalIsDeletedButNotForever() {
-        assertResult(0, 0, "a", "0");
-        deleteAllRecords();
-        for (int epoch = 1; epoch <= 8; epoch++) {
-            assertResult(epoch, 0, "a", FAIL);
-        }
-        assertResult(9, 0, "a", "" + getLog().getLogEndOffset());
-        deleteAllRecords();
-        cluster.simulation.runForMs(2_000);
-        timestampMs = getWallClockMs() + 3_599_000;
-        assertResult(10, 0, "a", "" + getLog().getLogEndOffset());
-    }
-
-    @Test
-    void failsDelayedCopyOfRenumberedBatchAfterTheLastBoundedFailure() {
+    void failsDelayedCopyOfRenumberedBatchAfterLaterFailures() {
         assertResult(0, 0, "a", "0");
         deleteAllRecords();
         for (int epoch = 2; epoch <= 9; epoch++) {
@@ -327,11 +277,12 @@ class ProducerSequenceTest {
     @Test
     void boundsFailuresOfPossiblyRenumberedBatchesAcrossElections() {
         assertResults(0, 2, "c", RETRY, "0");
-        for (int epoch = 1; epoch <= 16; epoch++) {
+        for (int epoch = 1; epoch <= 8; epoch++) {
             assertResult(epoch, 0, "b", FAIL);
             moveLeader(1 + epoch % 3);
         }
-        assertResult(17, 0, "b", "1");
+        assertResult(9, 0, "c", FAIL);
+        assertResult(10, 0, "b", "1");
     }
 
     @Test
@@ -342,7 +293,8 @@ class ProducerSequenceTest {
         timestampMs++;
         reconnectClient();
         assertResult(1, 0, "a", FAIL);
-        assertResult(2, 0, "a", "2");
+        assertResult(2, 0, "a", FAIL);
+        assertResult(3, 0, "b", "2");
     }
 
     @Test
@@ -354,7 +306,8 @@ class ProducerSequenceTest {
         timestampMs++;
         reconnectClient();
         assertResult(2, 0, "b", FAIL);
-        assertResult(3, 0, "b", "3");
+        assertResult(3, 0, "b", FAIL);
+        assertResult(4, 0, "c", "3");
     }
 
     /** Before 1.62.0, sarama restarts at sequence 0 after a failure, in the epoch of batches that it has already sent. */
@@ -499,98 +452,5 @@ class ProducerSequenceTest {
         }
         moveLeader(2);
         assertResult(1, 0, "b", "0");
-    }
-
-    private void assertResults(int epoch, int firstSequence, String values, String... expectedResults) {
-        for (String expectedResult : expectedResults) {
-            assertResult(epoch, firstSequence, values, expectedResult);
-        }
-    }
-
-    private void assertResult(int epoch, int firstSequence, String values, String expectedResult) {
-        assertThat(produceBatch(createBatch(epoch, firstSequence, values))).isEqualTo(expectedResult);
-    }
-
-    private String produceBatch(MemoryRecords batch) {
-        client.sendRequest(Requests.createProduce(topic, 0, batch));
-        return receiveResult();
-    }
-
-    private void sendBatch(int epoch, int firstSequence, String values) {
-        client.sendRequest(Requests.createProduce(topic, 0, createBatch(epoch, firstSequence, values)));
-    }
-
-    /** Returns the offset, or the name of the error. */
-    private String receiveResult() {
-        PartitionProduceResponse result = client.receiveProduceResult();
-        return result.errorCode() == 0
-                ? "" + result.baseOffset()
-                : Errors.forCode(result.errorCode()).name();
-    }
-
-    private MemoryRecords createBatch(int epoch, int firstSequence, String values) {
-        return createBatch(
-                epoch,
-                firstSequence,
-                values.chars()
-                        .mapToObj(value -> new SimpleRecord(
-                                timestampMs, value == OVERSIZED ? new byte[20_000] : new byte[] {(byte) value}))
-                        .toArray(SimpleRecord[]::new));
-    }
-
-    private MemoryRecords createBatch(int epoch, int firstSequence, SimpleRecord... records) {
-        return MemoryRecords.withIdempotentRecords(
-                Compression.of(compression).build(), PRODUCER_ID, (short) epoch, firstSequence, records);
-    }
-
-    private String readValues() {
-        StringBuilder values = new StringBuilder();
-        TestClient consumer = cluster.connectClient(leaderId);
-        for (long offset = getLog().getLogStartOffset(); offset < getLog().getLogEndOffset(); ) {
-            MemoryRecords records = (MemoryRecords) consumer.fetchPartition(topic, Requests.createPosition(0, offset))
-                    .records();
-            for (RecordBatch batch : records.batches()) {
-                batch.ensureValid();
-                offset = batch.nextOffset();
-                if (batch.producerId() == PRODUCER_ID) {
-                    batch.forEach(record -> values.append(UTF_8.decode(record.value())));
-                }
-            }
-        }
-        return values.toString();
-    }
-
-    /** 100 batches evict everything earlier from the tail cache. */
-    private void appendOtherRecords(int batchCount) {
-        cluster.connectClient(leaderId).produceRecords(topic, 0, otherSequence, otherSequence + batchCount, 4_000);
-        otherSequence += batchCount;
-    }
-
-    private void deleteAllRecords() {
-        appendOtherRecords(100);
-        getLog().advanceLogStart(getLog().getHighWatermark());
-        appendOtherRecords(100);
-    }
-
-    private void moveLeader(int brokerId) {
-        leaderId = brokerId;
-        cluster.moveLeader(topic, 0, brokerId);
-        reconnectClient();
-    }
-
-    private void reconnectClient() {
-        client = cluster.connectClient(leaderId);
-    }
-
-    private PartitionLog getLog() {
-        return cluster.findLog(topic, 0, leaderId);
-    }
-
-    private long getReuseCount() {
-        return cluster.getCount(leaderId, "kafka_reused_sequences_total");
-    }
-
-    private long getWallClockMs() {
-        return cluster.simulation.getNode(1).getWallClockMs();
     }
 }

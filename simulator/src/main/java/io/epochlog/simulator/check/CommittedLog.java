@@ -8,6 +8,7 @@ import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * prefixes. They must all describe one log (P1, P2) in which each record appears once and in its producer's order (P4).
  *
  * <p>A record's ID is the first eight bytes of its value: the producer's index in the upper half, a counter below.
+ * Records that an application sends with equal content and timestamps share one ID.
  */
 public final class CommittedLog {
     private final PartitionId partitionId;
@@ -28,6 +30,7 @@ public final class CommittedLog {
     private final NavigableMap<Long, Batch> batchesByOffset = new TreeMap<>();
     private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
     private final NavigableMap<Long, Long> offsetsByRecordId = new TreeMap<>();
+    private final Map<Long, Integer> equalRecordCounts = new TreeMap<>();
     private final Map<Integer, Long> highWatermarksByEpoch = new TreeMap<>();
     /** The history of the latest leader that committed. Unlike the batches, it has no gaps. */
     private final EpochHistory committedHistory = new EpochHistory();
@@ -62,14 +65,25 @@ public final class CommittedLog {
         return !recordIdsByOffset.subMap(startOffset, limitOffset).isEmpty();
     }
 
-    /** Returns the offset of a committed record, or -1. */
+    /** Returns the lowest known offset of a committed record, or -1. */
     public long findOffset(long recordId) {
         return offsetsByRecordId.getOrDefault(recordId, -1L);
     }
 
     /** A record becomes known once a replica's cache, an acknowledgement or a fetch shows it committed. */
-    public boolean knowsAllRecordsBelow(long offset) {
-        return recordIdsByOffset.headMap(offset).size() + countGapOffsetsBelow(offset) >= offset;
+    public boolean hasUnknownRecordsBetween(long startOffset, long limitOffset) {
+        return countUnknownOffsetsBelow(limitOffset) > countUnknownOffsetsBelow(startOffset);
+    }
+
+    /** Returns whether as many offsets hold {@code recordId} as the application has sent records with it. */
+    public boolean holdsEverySentRecord(long recordId) {
+        return Collections.frequency(recordIdsByOffset.values(), recordId)
+                == equalRecordCounts.getOrDefault(recordId, 1);
+    }
+
+    /** Notes that the application has sent one more record with this ID, so that one more offset may hold it. */
+    public void addEqualRecord(long recordId) {
+        equalRecordCounts.put(recordId, equalRecordCounts.getOrDefault(recordId, 1) + 1);
     }
 
     public int getForcedEpoch() {
@@ -148,7 +162,7 @@ public final class CommittedLog {
                 .filter(Batch::hasRecords)
                 .forEach(batch -> removedRecords.addBatch(batch.bytes(), epoch));
         batchesByOffset.tailMap(endOffset).clear();
-        recordIdsByOffset.tailMap(endOffset).values().forEach(offsetsByRecordId::remove);
+        recordIdsByOffset.tailMap(endOffset).forEach((offset, recordId) -> offsetsByRecordId.remove(recordId, offset));
         recordIdsByOffset.tailMap(endOffset).clear();
     }
 
@@ -180,8 +194,12 @@ public final class CommittedLog {
                     "P1",
                     source + " puts record=" + recordId + " at offset=" + offset + ", which holds record=" + knownId);
         }
-        Long knownOffset = offsetsByRecordId.putIfAbsent(recordId, offset);
-        if (knownOffset != null && knownOffset != offset) {
+        Long knownOffset = offsetsByRecordId.get(recordId);
+        offsetsByRecordId.merge(recordId, offset, Math::min);
+        if (knownOffset != null
+                && knownOffset != offset
+                && Collections.frequency(recordIdsByOffset.values(), recordId)
+                        > equalRecordCounts.getOrDefault(recordId, 1)) {
             throw createViolation(
                     "P4",
                     source + " puts record=" + recordId + " at offset=" + offset + ", but it is also at offset="
@@ -191,14 +209,6 @@ public final class CommittedLog {
         checkOrder(Map.entry(recordId, offset), offsetsByRecordId.higherEntry(recordId));
     }
 
-    /** Checks an acknowledgement without an offset (P4). */
-    public void checkCommitted(long recordId) {
-        if (!offsetsByRecordId.containsKey(recordId) && knowsAllRecordsBelow(endOffset)) {
-            throw createViolation(
-                    "P4", "record=" + recordId + " was acknowledged as a duplicate, but is not committed");
-        }
-    }
-
     /** Returns the epoch that {@code history} has at {@code offset}, or that was committed there if it has pruned that. */
     public int findEpochAt(EpochHistory history, long offset) {
         return (offset < history.getStartOffset() ? committedHistory : history).findEpochAt(offset);
@@ -206,6 +216,10 @@ public final class CommittedLog {
 
     public PromiseViolation createViolation(String promise, String detail) {
         return new PromiseViolation(promise, partitionId, detail);
+    }
+
+    private long countUnknownOffsetsBelow(long offset) {
+        return offset - recordIdsByOffset.headMap(offset).size() - countGapOffsetsBelow(offset);
     }
 
     private long countGapOffsetsBelow(long offset) {

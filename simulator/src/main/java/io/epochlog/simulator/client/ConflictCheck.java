@@ -1,8 +1,12 @@
 package io.epochlog.simulator.client;
 
 import io.epochlog.simulator.check.CommittedLog;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -11,21 +15,24 @@ import java.util.stream.Collectors;
  */
 final class ConflictCheck {
     private static final int DESCRIBED_BATCH_COUNT = 24;
+    private static final int MAX_REORDERING_EPOCH_COUNT = 8;
 
     private final CommittedLog committed;
     private final Set<SentBatch> sentBatches = new LinkedHashSet<>();
     private final Set<SentBatch> overtakenBatches = new LinkedHashSet<>();
 
+    /** The lowest committed end offset at which each record was sent, below which it cannot be stored. */
+    private final Map<Long, Long> minOffsetsByRecordId = new HashMap<>();
+
     /** The producer epochs that continued after a final error, with skipped or reused sequences. */
     private final Set<Integer> discontinuousEpochs = new LinkedHashSet<>();
 
-    /** One numbering of a batch. A renumbered batch keeps its {@code firstRecordId} and {@code createdMs}. */
-    record SentBatch(long firstRecordId, long createdMs, int epoch, int firstSequence, int recordCount) {
-        boolean reusesSequencesOf(SentBatch other) {
-            return firstRecordId != other.firstRecordId
-                    && epoch == other.epoch
-                    && firstSequence < other.firstSequence + other.recordCount
-                    && other.firstSequence < firstSequence + recordCount;
+    /** One numbering of some records. Renumbered records keep their IDs and timestamps. */
+    record SentBatch(List<Long> recordIds, long minTimestampMs, long maxTimestampMs, int epoch, int firstSequence) {
+        boolean sharesSequencesWith(SentBatch other) {
+            return epoch == other.epoch
+                    && firstSequence < other.firstSequence + other.recordIds.size()
+                    && other.firstSequence < firstSequence + recordIds.size();
         }
     }
 
@@ -35,6 +42,8 @@ final class ConflictCheck {
 
     void recordSend(SentBatch batch) {
         sentBatches.add(batch);
+        batch.recordIds()
+                .forEach(recordId -> minOffsetsByRecordId.merge(recordId, committed.getEndOffset(), Math::min));
     }
 
     /** Notes that a later batch was retried while {@code batch} was unacknowledged, so that a leader may skip it. */
@@ -47,11 +56,32 @@ final class ConflictCheck {
         discontinuousEpochs.add(epoch);
     }
 
-    /** {@code hasUnknownRecords} means that the leader can hold sent batches that {@code committed} lacks. */
-    boolean isConflictPossible(SentBatch batch, boolean hasUnknownRecords) {
-        boolean skipped = overtakenBatches.contains(batch) && (hasUnknownRecords || hasStoredSuccessor(batch));
-        boolean storedInLowerEpoch = wasSentInLowerEpoch(batch) && (hasUnknownRecords || isStored(batch));
-        return skipped || storedInLowerEpoch || mayPrecedeSkippedSequences(batch) || needsDeletedRecords(batch);
+    /** {@code isUncommitted} accepts the IDs of the records that the leader holds above its high watermark. */
+    boolean isConflictPossible(SentBatch batch, LongPredicate isUncommitted) {
+        LongPredicate isStored = isUncommitted.or(
+                recordId -> committed.findOffset(recordId) >= 0 || mayBeBelow(recordId, committed.getEndOffset()));
+        return needsDeletedRecords(batch)
+                || sentBatches.stream().anyMatch(other -> conflictsWith(batch, other, isStored));
+    }
+
+    /** Returns whether only a comparison with deleted records could tell if the log has held {@code batch}. */
+    boolean needsDeletedRecords(SentBatch batch) {
+        long logStartOffset = committed.getHighestLogStartOffset();
+        for (SentBatch other : sentBatches) {
+            boolean deleted = mayBeBelow(other.recordIds().getFirst(), logStartOffset);
+            if (deleted && (batch.sharesSequencesWith(other) || other.epoch() < batch.epoch())) {
+                return true;
+            }
+            // If the log has skipped the epoch's sequence 0, that can as well have been deleted.
+            if (logStartOffset > 0
+                    && other.epoch() < batch.epoch()
+                    && isDiscontinuous(other.epoch())
+                    && other.firstSequence() == 0
+                    && !committed.holdsEverySentRecord(other.recordIds().getFirst())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Lists the latest batches with their committed offsets, for the report of a violation. */
@@ -59,42 +89,30 @@ final class ConflictCheck {
         return "logStartOffset=" + committed.getHighestLogStartOffset()
                 + sentBatches.stream()
                         .skip(Math.max(0, sentBatches.size() - DESCRIBED_BATCH_COUNT))
-                        .map(batch -> "%n  %s offset=%d".formatted(batch, committed.findOffset(batch.firstRecordId())))
+                        .map(batch -> "%n  %s offsets=%s"
+                                .formatted(
+                                        batch,
+                                        batch.recordIds().stream()
+                                                .map(committed::findOffset)
+                                                .toList()))
                         .collect(Collectors.joining());
     }
 
-    private boolean hasStoredSuccessor(SentBatch batch) {
-        return sentBatches.stream().anyMatch(other -> other.firstRecordId() > batch.firstRecordId() && isStored(other));
-    }
-
-    private boolean wasSentInLowerEpoch(SentBatch batch) {
-        return sentBatches.stream()
-                .anyMatch(other -> other.firstRecordId() == batch.firstRecordId() && other.epoch() < batch.epoch());
-    }
-
-    private boolean mayPrecedeSkippedSequences(SentBatch batch) {
-        return sentBatches.stream()
-                .anyMatch(other -> other.epoch() < batch.epoch()
-                        && other.createdMs() >= batch.createdMs()
-                        && isDiscontinuous(other.epoch()));
-    }
-
-    /** Returns whether only a comparison with deleted records could tell if the log has held {@code batch}. */
-    private boolean needsDeletedRecords(SentBatch batch) {
-        if (isDeleted(batch)) {
-            return isDiscontinuous(batch.epoch());
+    private boolean conflictsWith(SentBatch batch, SentBatch other, LongPredicate isStored) {
+        List<Long> storedIds = other.recordIds().stream().filter(isStored::test).toList();
+        if (storedIds.isEmpty()) {
+            return false;
         }
-        // Retention can delete a record in the step in which it commits, before any checker has read it.
-        boolean hasUnknownDeletions = !committed.knowsAllRecordsBelow(committed.getHighestLogStartOffset());
-        if (hasUnknownDeletions && !isStored(batch) && isDiscontinuous(batch.epoch())) {
-            return true;
+        boolean repeatsRecord = storedIds.stream().anyMatch(batch.recordIds()::contains);
+        if (other.epoch() == batch.epoch()) {
+            // With other boundaries, the records need not have consecutive offsets.
+            return (repeatsRecord && batch.sharesSequencesWith(other) && !batch.equals(other))
+                    || (overtakenBatches.contains(batch) && other.firstSequence() > batch.firstSequence());
         }
-        boolean hasRetainedPredecessor = sentBatches.stream()
-                .anyMatch(other -> other.createdMs() < batch.createdMs() && isStored(other) && !isDeleted(other));
-        return sentBatches.stream()
-                .filter(other -> isStored(other) ? isDeleted(other) : hasUnknownDeletions)
-                .anyMatch(other ->
-                        batch.reusesSequencesOf(other) || (other.epoch() < batch.epoch() && !hasRetainedPredecessor));
+        boolean mayPrecedeSkippedSequences = isDiscontinuous(other.epoch())
+                && other.maxTimestampMs() >= batch.minTimestampMs()
+                && batch.epoch() - other.epoch() <= MAX_REORDERING_EPOCH_COUNT;
+        return other.epoch() < batch.epoch() && (repeatsRecord || mayPrecedeSkippedSequences);
     }
 
     /** A forced election can remove sequences from any epoch. */
@@ -102,11 +120,11 @@ final class ConflictCheck {
         return discontinuousEpochs.contains(epoch) || committed.getForcedEpoch() >= 0;
     }
 
-    private boolean isStored(SentBatch batch) {
-        return committed.findOffset(batch.firstRecordId()) >= 0;
-    }
-
-    private boolean isDeleted(SentBatch batch) {
-        return isStored(batch) && committed.findOffset(batch.firstRecordId()) < committed.getHighestLogStartOffset();
+    /** A record that no checker has read can only be at a committed offset that none has read, and that was free when it was sent. */
+    private boolean mayBeBelow(long recordId, long limitOffset) {
+        long offset = committed.findOffset(recordId);
+        return offset >= 0
+                ? offset < limitOffset
+                : committed.hasUnknownRecordsBetween(minOffsetsByRecordId.getOrDefault(recordId, 0L), limitOffset);
     }
 }

@@ -2,15 +2,19 @@ package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.storage.PartitionLog;
-import io.epochlog.testkit.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -35,6 +39,12 @@ public final class ProducerActor extends ClientActor {
     private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 30;
     private static final long DELIVERY_TIMEOUT_MS = 4_000;
 
+    /** The timeout of a producer that expires single records. */
+    private static final long SHORT_DELIVERY_TIMEOUT_MS = 1_000;
+
+    /** After this many consecutive failures, an application follows docs/producers.md and replaces its producer. */
+    private static final int RESTART_FAILURE_COUNT = 10;
+
     /** A real client expires a batch for certain, so the random expiry has this bound. */
     private static final long MAX_DELIVERY_TIMEOUT_MS = 20_000;
 
@@ -52,15 +62,17 @@ public final class ProducerActor extends ClientActor {
     private final int meanIntervalMs;
     private final List<PendingBatch> pendingBatches = new ArrayList<>();
     private final ProducerBehavior behavior;
-    private long nextRecordId;
+    private final RecordGenerator generator;
+
+    /** Whether logs have stored the digests and the timestamp bound of deleted records from their creation. */
+    private final boolean startedAtVersion3;
+
     private long producerId = -1;
     private short producerEpoch;
     private int nextSequence;
     private long lastProgressMs;
     private int lastAcknowledgedSequence;
-    private int lastAcknowledgedCount;
     private ConflictCheck conflicts;
-    private boolean reusePending;
     private int consecutiveFailureCount;
 
     /** Starts a producer; {@code allocatedProducerIds} is shared by all producers of a run. */
@@ -75,10 +87,11 @@ public final class ProducerActor extends ClientActor {
         this.partitionId = partitionId;
         this.committed = committed;
         this.allocatedProducerIds = allocatedProducerIds;
-        nextRecordId = (long) producerIndex << 32;
         meanIntervalMs = simulation.getRandom().nextInt(60, 500);
         conflicts = new ConflictCheck(committed);
         behavior = ProducerBehavior.drawBehavior(simulation.getRandom());
+        generator = new RecordGenerator(simulation, committed, behavior, producerIndex);
+        startedAtVersion3 = cluster.getImage().getFeatureVersion() >= FeatureVersion.V3;
         requestProducerId();
         scheduleBurst();
     }
@@ -132,17 +145,60 @@ public final class ProducerActor extends ClientActor {
     /** Gives up as after a delivery timeout. Without faults, every batch must get its answer. */
     private void expireBatches() {
         long ageMs = pendingBatches.isEmpty() ? 0 : simulation.getNowMs() - pendingBatches.getFirst().createdMs;
-        if (ageMs > DELIVERY_TIMEOUT_MS
-                && faultsActive
-                && (simulation.getRandom().nextInt(8) == 0 || ageMs > MAX_DELIVERY_TIMEOUT_MS)) {
+        RandomGenerator random = simulation.getRandom();
+        if (!faultsActive
+                || ageMs <= SHORT_DELIVERY_TIMEOUT_MS
+                || behavior.numbering() == ProducerBehavior.Numbering.ROLL_BACK) {
+            return;
+        }
+        if (ageMs > DELIVERY_TIMEOUT_MS && (random.nextInt(8) == 0 || ageMs > MAX_DELIVERY_TIMEOUT_MS)) {
             pendingBatches.clear();
             startEpoch(producerEpoch + 1);
-            if (simulation.getRandom().nextBoolean()) {
-                // A new application instance: its records have no order with those of the old one.
-                producerId = -1;
-                nextRecordId += 1L << 48;
-                requestProducerId();
+            if (random.nextBoolean()) {
+                restartProducer();
             }
+        } else if (behavior.expiresSingleRecords() && random.nextInt(4) == 0) {
+            expireFirstRecord(random);
+        }
+    }
+
+    /** KafkaJS and kafka-python have a number of retries instead of a delivery timeout. */
+    private boolean hasUsedAllRetries() {
+        return behavior.numbering() == ProducerBehavior.Numbering.ROLL_BACK
+                && faultsActive
+                && simulation.getRandom().nextInt(3) == 0;
+    }
+
+    private void restartProducer() {
+        pendingBatches.clear();
+        consecutiveFailureCount = 0;
+        producerId = -1;
+        generator.startInstance();
+        requestProducerId();
+    }
+
+    private void rollBackSequence(PendingBatch failed) {
+        nextSequence = failed.firstSequence;
+        pendingBatches.replaceAll(PendingBatch::renumberBatch);
+    }
+
+    /** The other records get new boundaries, and are retried under their old sequences or in the next epoch. */
+    private void expireFirstRecord(RandomGenerator random) {
+        PendingBatch first = pendingBatches.getFirst();
+        SimpleRecord[] records = pendingBatches.stream()
+                .flatMap(batch -> Arrays.stream(batch.content))
+                .toArray(SimpleRecord[]::new);
+        pendingBatches.clear();
+        if (random.nextInt(3) == 0) {
+            nextSequence = first.firstSequence + 1;
+            conflicts.recordDiscontinuity(producerEpoch);
+        } else {
+            startEpoch(producerEpoch + 1);
+        }
+        for (int index = 1; index < records.length; ) {
+            int endIndex = Math.min(records.length, index + random.nextInt(1, MAX_RECORD_COUNT + 1));
+            pendingBatches.add(new PendingBatch(Arrays.copyOfRange(records, index, endIndex), first.createdMs));
+            index = endIndex;
         }
     }
 
@@ -153,26 +209,24 @@ public final class ProducerActor extends ClientActor {
     }
 
     private PendingBatch createBatch(RandomGenerator random) {
-        // A reused range differs from the original, or it would pass for a retry once retention has deleted that.
-        int recordCount = reusePending ? lastAcknowledgedCount + 1 : random.nextInt(1, MAX_RECORD_COUNT + 1);
-        SimpleRecord[] records = new SimpleRecord[recordCount];
-        long firstRecordId = nextRecordId;
-        for (int index = 0; index < records.length; index++) {
-            boolean oversized = faultsActive && random.nextInt(30) == 0;
-            byte[] value = new byte[oversized ? MAX_BATCH_BYTES : drawValueBytes(random)];
-            ByteBuffer.wrap(value).putLong(nextRecordId++);
-            records[index] = new SimpleRecord(SimulatedNode.WALL_CLOCK_ORIGIN_MS + simulation.getNowMs(), value);
-        }
-        PendingBatch batch = new PendingBatch(records, firstRecordId, simulation.getNowMs());
-        reusePending = false;
-        return batch;
+        SimpleRecord[] records = new SimpleRecord[random.nextInt(1, MAX_RECORD_COUNT + 1)];
+        Arrays.setAll(records, _ -> generator.createRecord(faultsActive && random.nextInt(30) == 0));
+        return new PendingBatch(records, simulation.getNowMs());
     }
 
     private void handleFinalError(PendingBatch failed) {
         if (++consecutiveFailureCount > MAX_CONSECUTIVE_FAILURE_COUNT) {
             throw committed.createViolation("progress", "every batch fails for " + this);
         }
+        if (consecutiveFailureCount >= RESTART_FAILURE_COUNT && mayFailUntilRestart(failed)) {
+            restartProducer();
+            return;
+        }
         pendingBatches.remove(failed);
+        if (behavior.numbering() == ProducerBehavior.Numbering.ROLL_BACK) {
+            rollBackSequence(failed);
+            return;
+        }
         if (behavior.numbering() == ProducerBehavior.Numbering.RENUMBER) {
             startEpoch(producerEpoch + 1);
             pendingBatches.replaceAll(PendingBatch::renumberBatch);
@@ -182,14 +236,32 @@ public final class ProducerActor extends ClientActor {
         if (behavior.numbering() == ProducerBehavior.Numbering.REUSE && consecutiveFailureCount == 1) {
             pendingBatches.clear();
             nextSequence = lastAcknowledgedSequence;
-            reusePending = true;
         }
     }
 
-    /** One value in a hundred covers a whole disk block, which retention can free inside an extent. */
-    private static int drawValueBytes(RandomGenerator random) {
-        int sizeBytes = random.nextInt(10) == 0 ? random.nextInt(8, 3_000) : random.nextInt(8, 200);
-        return sizeBytes > 2_700 ? 3 * sizeBytes : sizeBytes;
+    /** Returns whether docs/producers.md lists the case as one in which the log can lack the evidence for any batch. */
+    private boolean mayFailUntilRestart(PendingBatch failed) {
+        return conflicts.needsDeletedRecords(failed.numbering)
+                && (!startedAtVersion3
+                        || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING
+                        || behavior.numbering() == ProducerBehavior.Numbering.ROLL_BACK);
+    }
+
+    /** Returns a test for the IDs of the records above the high watermark, which accepts any ID if they are unreadable. */
+    private static LongPredicate readUncommittedIds(@Nullable PartitionLog log) {
+        if (log != null && log.getHighWatermark() == log.getLogEndOffset()) {
+            return _ -> false;
+        }
+        ByteBuffer batches =
+                log == null ? null : log.readCached(log.getHighWatermark(), log.getLogEndOffset(), Integer.MAX_VALUE);
+        if (batches == null) {
+            return _ -> true;
+        }
+        Set<Long> recordIds = new HashSet<>();
+        MemoryRecords.readableRecords(batches)
+                .records()
+                .forEach(record -> recordIds.add(record.value().getLong()));
+        return recordIds::contains;
     }
 
     private void sendBatches() {
@@ -215,7 +287,7 @@ public final class ProducerActor extends ClientActor {
                                 .setName(topic.name())
                                 .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
                                         .setIndex(partitionId.index())
-                                        .setRecords(batch.records))));
+                                        .setRecords(batch.encodeAttempt()))));
                 client.sendRequest(
                         leader.brokerId(), request, 12, new Attempt(batch, committed.getForcedEpoch(), leader));
             }
@@ -229,7 +301,6 @@ public final class ProducerActor extends ClientActor {
     private final class PendingBatch {
         final SimpleRecord[] content;
         final MemoryRecords records;
-        final long firstRecordId;
         final int recordCount;
         final int firstSequence = nextSequence;
         final long createdMs;
@@ -238,31 +309,45 @@ public final class ProducerActor extends ClientActor {
         boolean sent;
 
         /** Takes the producer's next sequences. */
-        PendingBatch(SimpleRecord[] content, long firstRecordId, long createdMs) {
+        PendingBatch(SimpleRecord[] content, long createdMs) {
             this.content = content;
-            this.firstRecordId = firstRecordId;
             this.createdMs = createdMs;
             recordCount = content.length;
             records = MemoryRecords.withIdempotentRecords(
                     Compression.NONE, producerId, producerEpoch, firstSequence, content);
-            numbering =
-                    new ConflictCheck.SentBatch(firstRecordId, createdMs, producerEpoch, firstSequence, recordCount);
+            LongSummaryStatistics timestamps =
+                    Arrays.stream(content).mapToLong(SimpleRecord::timestamp).summaryStatistics();
+            numbering = new ConflictCheck.SentBatch(
+                    Arrays.stream(content).map(RecordGenerator::getRecordId).toList(),
+                    timestamps.getMin(),
+                    timestamps.getMax(),
+                    producerEpoch,
+                    firstSequence);
             nextSequence += recordCount;
         }
 
         PendingBatch renumberBatch() {
-            return new PendingBatch(content, firstRecordId, createdMs);
+            return new PendingBatch(content, createdMs);
+        }
+
+        MemoryRecords encodeAttempt() {
+            if (behavior.numbering() != ProducerBehavior.Numbering.ROLL_BACK) {
+                return records;
+            }
+            return MemoryRecords.withIdempotentRecords(
+                    Compression.NONE,
+                    producerId,
+                    producerEpoch,
+                    firstSequence,
+                    Arrays.stream(content)
+                            .map(record -> new SimpleRecord(generator.getWallClockMs(), null, record.value()))
+                            .toArray(SimpleRecord[]::new));
         }
 
         boolean canFailWith(Errors error, @Nullable PartitionLog leaderLog) {
             return switch (error) {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
-                case INVALID_RECORD ->
-                    conflicts.isConflictPossible(
-                            numbering,
-                            leaderLog == null
-                                    || leaderLog.getLogEndOffset() > leaderLog.getHighWatermark()
-                                    || !committed.knowsAllRecordsBelow(leaderLog.getLogEndOffset()));
+                case INVALID_RECORD -> conflicts.isConflictPossible(numbering, readUncommittedIds(leaderLog));
                 default -> false;
             };
         }
@@ -292,10 +377,10 @@ public final class ProducerActor extends ClientActor {
                 }
                 for (int index = 0; index < batch.recordCount; index++) {
                     committed.recordValue(
-                            partition.baseOffset() + index, batch.firstRecordId + index, "an acknowledgement");
+                            partition.baseOffset() + index,
+                            batch.numbering.recordIds().get(index),
+                            "an acknowledgement");
                 }
-            } else if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && covered) {
-                committed.checkCommitted(batch.firstRecordId);
             } else if (!isSuccess(error)
                     && !RETRIABLE_ERRORS.contains(error)
                     && pendingBatches.contains(batch)
@@ -314,7 +399,6 @@ public final class ProducerActor extends ClientActor {
                 lastProgressMs = simulation.getNowMs();
                 if (pendingBatches.remove(batch)) {
                     lastAcknowledgedSequence = batch.firstSequence;
-                    lastAcknowledgedCount = batch.recordCount;
                     consecutiveFailureCount = 0;
                 }
                 sendBatches();
@@ -336,12 +420,15 @@ public final class ProducerActor extends ClientActor {
             client.refreshMetadata();
             retryAfterBackoff(() -> {
                 batch.inFlight = false;
+                if (hasUsedAllRetries() && pendingBatches.remove(batch)) {
+                    rollBackSequence(batch);
+                }
                 sendBatches();
             });
         }
 
         private static boolean isSuccess(Errors error) {
-            return error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER;
+            return error == Errors.NONE;
         }
     }
 }

@@ -68,17 +68,19 @@ final class CommittedLogTest {
     }
 
     @Test
-    void detectsADuplicateAcknowledgementOfAMissingRecord() {
-        committed.checkCommitted(11);
+    void detectsMoreEqualRecordsThanWereSent() {
+        committed.addEqualRecord(11);
+        committed.recordValue(2, 11, "an acknowledgement");
 
-        assertViolation(() -> committed.checkCommitted(12), "P4", "is not committed");
+        assertViolation(() -> committed.recordValue(3, 11, "an acknowledgement"), "P4", "also at offset=1");
     }
 
     @Test
-    void detectsADuplicateAcknowledgementOfAMissingRecordAfterAGap() {
+    void countsNoOffsetOfAGapAsUnknown() {
         committed.recordBatches(GapBatches.createBatches(2, 1_000, 1), "broker=1");
-        committed.recordCommit(createHistory(), 1_000);
-        assertViolation(() -> committed.checkCommitted(12), "P4", "is not committed");
+
+        assertThat(committed.hasUnknownRecordsBetween(0, 1_000)).isFalse();
+        assertThat(committed.hasUnknownRecordsBetween(0, 1_001)).isTrue();
     }
 
     @Test

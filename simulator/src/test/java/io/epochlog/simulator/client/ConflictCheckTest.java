@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.client.ConflictCheck.SentBatch;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -17,9 +18,9 @@ final class ConflictCheckTest {
     void renumberedBatchMayFailOnlyIfStored() {
         sendBatch(10, 0, 1);
         SentBatch renumbered = sendBatch(10, 1, 0);
-        assertThat(check.isConflictPossible(renumbered, false)).isFalse();
+        assertThat(check.isConflictPossible(renumbered, _ -> false)).isFalse();
         committed.recordValue(0, 10, "test");
-        assertThat(check.isConflictPossible(renumbered, false)).isTrue();
+        assertThat(check.isConflictPossible(renumbered, _ -> false)).isTrue();
     }
 
     @Test
@@ -27,37 +28,39 @@ final class ConflictCheckTest {
         SentBatch overtaken = sendBatch(10, 0, 0);
         sendBatch(11, 0, 1);
         check.recordOvertaking(overtaken);
-        assertThat(check.isConflictPossible(overtaken, false)).isFalse();
+        assertThat(check.isConflictPossible(overtaken, _ -> false)).isFalse();
         committed.recordValue(0, 11, "test");
-        assertThat(check.isConflictPossible(overtaken, false)).isTrue();
+        assertThat(check.isConflictPossible(overtaken, _ -> false)).isTrue();
     }
 
     @Test
-    void retryMayFailOnlyIfDeletedFromDiscontinuousEpoch() {
+    void retryMayFailOnlyIfDeleted() {
         SentBatch deleted = sendBatch(10, 0, 0);
         SentBatch retained = sendBatch(11, 0, 1);
         committed.recordValue(0, 10, "test");
         committed.recordValue(1, 11, "test");
+        assertThat(check.isConflictPossible(deleted, _ -> true)).isFalse();
         committed.recordLogStart(1);
-        assertThat(check.isConflictPossible(deleted, true)).isFalse();
-        check.recordDiscontinuity(0);
-        assertThat(check.isConflictPossible(deleted, true)).isTrue();
-        assertThat(check.isConflictPossible(retained, true)).isFalse();
+        assertThat(check.isConflictPossible(deleted, _ -> true)).isTrue();
+        assertThat(check.isConflictPossible(retained, _ -> true)).isFalse();
     }
 
     @Test
     void newBatchOfHigherEpochMayFailOnlyIfItsPredecessorsAreDeleted() {
         sendBatch(10, 0, 0);
         SentBatch newBatch = sendBatch(11, 1, 0);
+        for (long offset = 0; offset < 5; offset++) {
+            committed.recordValue(offset, offset, "test");
+        }
         committed.recordValue(5, 10, "test");
         committed.recordLogStart(5);
-        assertThat(check.isConflictPossible(newBatch, true)).isFalse();
+        assertThat(check.isConflictPossible(newBatch, _ -> true)).isFalse();
         committed.recordLogStart(6);
-        assertThat(check.isConflictPossible(newBatch, true)).isTrue();
+        assertThat(check.isConflictPossible(newBatch, _ -> true)).isTrue();
     }
 
     private SentBatch sendBatch(long recordId, int epoch, int sequence) {
-        SentBatch batch = new SentBatch(recordId, recordId, epoch, sequence, 1);
+        SentBatch batch = new SentBatch(List.of(recordId), recordId, recordId, epoch, sequence);
         check.recordSend(batch);
         return batch;
     }

@@ -1,0 +1,23 @@
+package io.epochlog.storage;
+
+/**
+ * What a producer entry keeps of a batch's records after their segment is dropped.
+ *
+ * @param firstContentHash of the first record's content; other content under that sequence shows a reuse
+ * @param recordsHash of all that makes records {@linkplain BatchMatch equal}; the same value shows a retry
+ */
+record BatchDigest(long firstContentHash, long recordsHash) {
+    /** Consumes the remaining records of a batch in {@code producerEpoch}, at least one. */
+    static BatchDigest computeFrom(RecordCursor cursor, short producerEpoch) throws RecordFormatException {
+        long firstContentHash = 0;
+        long recordsHash = 0;
+        for (int index = 0; cursor.hasRemaining(); index++) {
+            cursor.beginRecord();
+            long contentHash = cursor.computeContentChecksum();
+            firstContentHash = index == 0 ? contentHash : firstContentHash;
+            recordsHash = RecordFingerprint.addToHash(recordsHash, contentHash);
+            recordsHash = RecordFingerprint.addToHash(recordsHash, producerEpoch == 0 ? 0 : cursor.getTimestampMs());
+        }
+        return new BatchDigest(firstContentHash, recordsHash);
+    }
+}
