@@ -95,7 +95,8 @@ final class PartitionQuarantine {
             if (batch.recordCount() == 0 || isInLog(batch.position())) {
                 continue;
             }
-            if (damagedCount == 0 && isIsolated(fileBatches, index)) {
+            if ((damagedCount == 0 && isIsolated(fileBatches, index))
+                    || batch.position().epoch() > history.getLastEpoch()) {
                 problems.add(file.getLocation() + " has a batch with the damaged position " + batch.position());
             } else {
                 removedBatches.add(batch);

@@ -11,6 +11,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.storage.QuarantineReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ final class QuarantineCatalog {
     private final ClusterView cluster;
     private final Selection selection;
     private final Map<PartitionId, List<QuarantineFile>> filesByPartition = new HashMap<>();
+    /** WAL files and extents that are not split by partition yet. */
+    private final List<QuarantineFile.Stored> sharedFiles = new ArrayList<>();
+
     private final List<String> problems = new ArrayList<>();
 
     /** The options that select partitions and files. */
@@ -62,7 +66,8 @@ final class QuarantineCatalog {
         for (Path path : selection.localFiles) {
             if (!Files.isRegularFile(path) || !addFile(new QuarantineFile.Local(path))) {
                 throw new CommandException(
-                        "--file " + path + " is not a .batches or .segment file with TOPIC_ID-INDEX in its name");
+                        "--file " + path
+                                + " is not a .batches or .segment file with TOPIC_ID-INDEX in its name, nor a .wal or .extent file");
             }
         }
         cluster.getBrokers().forEach(broker -> addBrokerFiles(broker.identity().brokerId()));
@@ -73,6 +78,19 @@ final class QuarantineCatalog {
     }
 
     void visitPartitions(Visitor visitor) {
+        try (SharedFileSplitter splitter = new SharedFileSplitter()) {
+            visitSelectedPartitions(visitor, splitter);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        filesByPartition.values().stream()
+                .flatMap(List::stream)
+                .filter(QuarantineFile.Local.class::isInstance)
+                .forEach(file -> problems.add(
+                        "--file " + file.getLocation() + " belongs to no selected partition of this cluster"));
+    }
+
+    private void visitSelectedPartitions(Visitor visitor, SharedFileSplitter splitter) {
         for (Topic topic : selection.topicName == null
                 ? cluster.fetchAllTopics()
                 : List.of(cluster.fetchTopic(selection.topicName))) {
@@ -82,6 +100,9 @@ final class QuarantineCatalog {
                     .toList();
             IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name(), indexes.isEmpty() ? 0 : Long.MAX_VALUE);
             for (int index : indexes) {
+                if (topic.partitions().get(index).lastForcedEpoch() >= 0) {
+                    splitSharedFiles(splitter);
+                }
                 String prefix = topic.name() + "-" + index + ": ";
                 try {
                     PartitionQuarantine quarantine = new PartitionQuarantine(
@@ -91,8 +112,24 @@ final class QuarantineCatalog {
                 } catch (CommandException | IOException e) {
                     problems.add(prefix + e.getMessage());
                 }
+                filesByPartition.remove(new PartitionId(topic.id(), index));
             }
         }
+    }
+
+    private void splitSharedFiles(SharedFileSplitter splitter) {
+        for (QuarantineFile.Stored file : sharedFiles) {
+            try {
+                int unusableCount = splitter.splitFile(file, this::addPartitionFile);
+                if (unusableCount > 0) {
+                    problems.add(file.getLocation() + " has " + unusableCount
+                            + " batches that are damaged or name no partition");
+                }
+            } catch (IOException e) {
+                problems.add("cannot read " + file.getLocation() + ": " + e.getMessage());
+            }
+        }
+        sharedFiles.clear();
     }
 
     /** Until its epoch starts, the leader of a forced election can still hold records that it will remove. */
@@ -124,14 +161,18 @@ final class QuarantineCatalog {
         }
     }
 
-    /** Returns false for a file that does not hold the records of one partition. */
+    /** Returns false for a file that holds no records. */
     @CanIgnoreReturnValue
-    private boolean addFile(QuarantineFile file) {
+    private boolean addFile(QuarantineFile.Stored file) {
         PartitionId partitionId = QuarantineReader.findPartitionId(file.getName());
-        return partitionId != null
-                && file.getName().matches(".*\\.(batches|segment)")
-                && filesByPartition
-                        .computeIfAbsent(partitionId, _ -> new ArrayList<>())
-                        .add(file);
+        if (partitionId != null && file.getName().matches(".*\\.(batches|segment)")) {
+            addPartitionFile(partitionId, file);
+            return true;
+        }
+        return file.getName().matches(".*\\.(wal|extent)") && sharedFiles.add(file);
+    }
+
+    private void addPartitionFile(PartitionId partitionId, QuarantineFile file) {
+        filesByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(file);
     }
 }

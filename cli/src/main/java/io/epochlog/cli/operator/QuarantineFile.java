@@ -28,8 +28,24 @@ interface QuarantineFile {
         return reader.getDamagedPositions().size();
     }
 
+    /** Reads a file, and returns the number of batches that it could not use. */
+    interface ReaderVisitor {
+        int visitReader(QuarantineReader reader) throws IOException;
+    }
+
+    /** A whole file, which partitions can share. */
+    interface Stored extends QuarantineFile {
+        /** Returns the result of {@code visitor}. */
+        int readFile(ReaderVisitor visitor) throws IOException;
+
+        @Override
+        default int visitBatches(Consumer<ByteBuffer> visitor) throws IOException {
+            return readFile(reader -> readAllBatches(reader, visitor));
+        }
+    }
+
     /** A file that an operator has copied from a broker's disk. */
-    record Local(Path path) implements QuarantineFile {
+    record Local(Path path) implements Stored {
         @Override
         public String getName() {
             return String.valueOf(path.getFileName());
@@ -41,15 +57,15 @@ interface QuarantineFile {
         }
 
         @Override
-        public int visitBatches(Consumer<ByteBuffer> visitor) throws IOException {
+        public int readFile(ReaderVisitor visitor) throws IOException {
             try (DiskFile file = FileDisk.openReadOnly(path)) {
-                return readAllBatches(new QuarantineReader(getName(), file.getSize(), file::read), visitor);
+                return visitor.visitReader(new QuarantineReader(getName(), file.getSize(), file::read));
             }
         }
     }
 
     /** A file that is read through its broker's Kafka port. */
-    record Remote(ClusterView cluster, int brokerId, String fileName) implements QuarantineFile {
+    record Remote(ClusterView cluster, int brokerId, String fileName) implements Stored {
         @Override
         public String getName() {
             return fileName;
@@ -61,10 +77,9 @@ interface QuarantineFile {
         }
 
         @Override
-        public int visitBatches(Consumer<ByteBuffer> visitor) throws IOException {
-            return readAllBatches(
-                    new QuarantineReader(fileName, fetchRange(Long.MAX_VALUE).fileSizeBytes(), this::readBytes),
-                    visitor);
+        public int readFile(ReaderVisitor visitor) throws IOException {
+            return visitor.visitReader(
+                    new QuarantineReader(fileName, fetchRange(Long.MAX_VALUE).fileSizeBytes(), this::readBytes));
         }
 
         private void readBytes(ByteBuffer target, long position) throws IOException {

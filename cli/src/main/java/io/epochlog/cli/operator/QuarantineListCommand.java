@@ -42,10 +42,12 @@ final class QuarantineListCommand implements Callable<Integer> {
     @Mixin
     QuarantineCatalog.Selection selection;
 
-    /** A committed offset's relation to the partition's last gap. */
+    /** A committed offset's relation to the partition's gaps. */
     enum GroupPosition {
         /** The group has committed no removed record. */
         BEFORE_GAP,
+        /** The group either stopped at the first removed record, or was sent back there after it had read further. */
+        AT_GAP,
         /** The group has committed the removed records below its offset. */
         DIVERGED,
         /** The group has resumed, so its offset no longer shows which removed records it read. */
@@ -89,8 +91,10 @@ final class QuarantineListCommand implements Callable<Integer> {
             GroupPosition position;
             if (allGaps.isDiverged(committedOffset)) {
                 position = GroupPosition.DIVERGED;
+            } else if (allGaps.skipForward(committedOffset) > committedOffset) {
+                position = GroupPosition.AT_GAP;
             } else {
-                position = committedOffset < allGaps.getMinRecordOffset()
+                position = committedOffset < gaps.getFirst().endOffset()
                         ? GroupPosition.BEFORE_GAP
                         : GroupPosition.AFTER_GAP;
             }

@@ -18,33 +18,36 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a record has in common with its producer's retry of it.
  *
- * @param contentHash 128 bits over the producer ID, key, value and headers
+ * @param contentHash 128 bits over the key, value and headers
  * @param producerPosition the producer epoch in the upper half, and the sequence in the lower
  */
-record RecordIdentity(UUID contentHash, long producerPosition, long timestampMs) {
+record RecordIdentity(long producerId, UUID contentHash, long producerPosition, long timestampMs) {
     /** The controller allocates no producer ID from here on. */
     private static final long FIRST_RESTORE_PRODUCER_ID = 1L << 62;
 
-    /** Returns none for a batch that no producer retries. */
     static List<RecordIdentity> listIdentities(RecordBatch batch) {
         List<RecordIdentity> identities = new ArrayList<>();
-        if (batch.hasProducerId() && batch.producerId() < FIRST_RESTORE_PRODUCER_ID) {
-            for (Record record : batch) {
-                MessageDigest digest = createDigest(batch.producerId(), 0);
-                addField(digest, record.key());
-                addField(digest, record.value());
-                for (Header header : record.headers()) {
-                    addField(digest, StandardCharsets.UTF_8.encode(header.key()));
-                    addField(digest, Utils.wrapNullable(header.value()));
-                }
-                ByteBuffer hash = ByteBuffer.wrap(digest.digest());
-                identities.add(new RecordIdentity(
-                        new UUID(hash.getLong(), hash.getLong()),
-                        ((long) batch.producerEpoch() << Integer.SIZE) + record.sequence(),
-                        record.timestamp()));
+
+        for (Record record : batch) {
+            MessageDigest digest = createDigest(0, 0);
+            addField(digest, record.key());
+            addField(digest, record.value());
+            for (Header header : record.headers()) {
+                addField(digest, StandardCharsets.UTF_8.encode(header.key()));
+                addField(digest, Utils.wrapNullable(header.value()));
             }
+            ByteBuffer hash = ByteBuffer.wrap(digest.digest());
+            identities.add(new RecordIdentity(
+                    batch.producerId(),
+                    new UUID(hash.getLong(), hash.getLong()),
+                    ((long) batch.producerEpoch() << Integer.SIZE) + record.sequence(),
+                    record.timestamp()));
         }
         return identities;
+    }
+
+    static boolean isRestoreProducerId(long producerId) {
+        return producerId >= FIRST_RESTORE_PRODUCER_ID;
     }
 
     /**
@@ -53,7 +56,7 @@ record RecordIdentity(UUID contentHash, long producerPosition, long timestampMs)
      */
     static long deriveRestoreProducerId(ByteBuffer batch) {
         long producerId = BatchHeader.getProducerId(batch, 0);
-        if (producerId >= FIRST_RESTORE_PRODUCER_ID) {
+        if (isRestoreProducerId(producerId)) {
             return producerId; // A second forced election has removed a restored batch.
         }
         MessageDigest digest = producerId == BatchHeader.NO_PRODUCER_ID

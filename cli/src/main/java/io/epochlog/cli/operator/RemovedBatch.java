@@ -25,6 +25,11 @@ record RemovedBatch(
         return position.offset() + recordCount;
     }
 
+    /** Returns whether a restore appended this batch, and a further election removed it again. */
+    boolean isRestoredCopy() {
+        return producerId == restoreProducerId;
+    }
+
     static LogPosition readPosition(ByteBuffer batch) {
         return new LogPosition(BatchHeader.getLeaderEpoch(batch, 0), BatchHeader.getBaseOffset(batch, 0));
     }

@@ -1,14 +1,15 @@
 package io.epochlog.cli.operator;
 
 import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * Decides which removed records of one partition the log needs, and appends those. Quarantined files also hold records that
@@ -37,8 +35,11 @@ final class RestorePlan {
             new TreeMap<>(Comparator.comparing(RemovedBatch::position));
 
     private final Map<Status, Long> recordCounts = new EnumMap<>(Status.class);
-    private final Set<Long> restoredProducerIds = new HashSet<>();
-    private final Set<Long> plannedProducerIds = new HashSet<>();
+    private final Map<Long, List<RecordIdentity>> restoredRecordsByProducerId = new HashMap<>();
+    /** The contents that an earlier run restored from a file that is not available now. */
+    private final Set<UUID> unattributedContentHashes = new HashSet<>();
+
+    private final Map<LogPosition, List<RecordCopies>> copiesByPosition = new HashMap<>();
     private final RetryIndex retries = new RetryIndex();
 
     enum Status {
@@ -50,7 +51,7 @@ final class RestorePlan {
         RETRIED,
         /** An operator had deleted it before the election. */
         DELETED,
-        /** No forced election removed it, or the part of the log that would hold a second copy has been deleted. */
+        /** No forced election removed it, a second copy may have been deleted, or an equal record was restored from a file that is not available. */
         UNCERTAIN
     }
 
@@ -60,8 +61,17 @@ final class RestorePlan {
         this.target = target;
         List<RemovedBatch> batches = quarantine.listBatches();
         scanLog(batches);
-        // Newest first, so that a retry is known before its original.
-        batches.reversed().forEach(batch -> classifyRecords(batch, includesUncertain));
+        // Producers' batches newest first, so that a retry is known before its original. Batches that a further
+        // election
+        // removed after their restore come last, because their positions do not show the original order.
+        List<RemovedBatch> orderedBatches = Stream.concat(
+                        batches.reversed().stream().filter(batch -> !batch.isRestoredCopy()),
+                        batches.stream().filter(RemovedBatch::isRestoredCopy))
+                .toList();
+        findCopies(orderedBatches);
+        orderedBatches.stream()
+                .sorted(Comparator.comparing(this::isUncertain))
+                .forEachOrdered(batch -> classifyRecords(batch, includesUncertain));
     }
 
     long countRecords(Status status) {
@@ -78,7 +88,8 @@ final class RestorePlan {
                 if (next != null
                         && next.position().equals(RemovedBatch.readPosition(bytes))
                         && next.restoreProducerId() == RecordIdentity.deriveRestoreProducerId(bytes)) {
-                    target.appendBatch(rebuildBatch(next, RemovedBatch.decodeBatch(bytes)));
+                    target.appendBatch(RestoredBatches.createBatch(
+                            bytes, Objects.requireNonNull(missingRecords.get(next)), next.restoreProducerId()));
                     remainingBatches.removeFirst();
                 }
             });
@@ -104,9 +115,13 @@ final class RestorePlan {
         while (quarantine.getGaps().skipForward(offset) < log.logEndOffset()) {
             for (RecordBatch batch : target.fetchBatches(offset).batches()) {
                 if (producerIds.contains(batch.producerId())) {
-                    restoredProducerIds.add(batch.producerId());
-                }
-                if (originalProducerIds.contains(batch.producerId())) {
+                    restoredRecordsByProducerId.put(batch.producerId(), RecordIdentity.listIdentities(batch));
+                } else if (RecordIdentity.isRestoreProducerId(batch.producerId())) {
+                    RecordIdentity.listIdentities(batch).stream()
+                            .map(RecordIdentity::contentHash)
+                            .filter(contentHashes::contains)
+                            .forEach(unattributedContentHashes::add);
+                } else if (batch.hasProducerId() && originalProducerIds.contains(batch.producerId())) {
                     RecordIdentity.listIdentities(batch).stream()
                             .filter(identity -> contentHashes.contains(identity.contentHash()))
                             .forEach(retries::addRecord);
@@ -116,45 +131,91 @@ final class RestorePlan {
         }
     }
 
-    private void classifyRecords(RemovedBatch batch, boolean includesUncertain) {
+    private void findCopies(List<RemovedBatch> orderedBatches) {
+        Map<Long, RemovedBatch> sourcesByProducerId = new HashMap<>();
+        for (RemovedBatch batch : orderedBatches) {
+            RemovedBatch source = sourcesByProducerId.putIfAbsent(batch.restoreProducerId(), batch);
+            List<RecordCopies> copies = source != null && batch.isRestoredCopy()
+                    ? matchRestoredRecords(source, batch.identities())
+                    : batch.identities().reversed().stream()
+                            .map(retries::addOriginal)
+                            .toList()
+                            .reversed();
+            copiesByPosition.put(batch.position(), copies);
+            for (int index = 0; index < copies.size(); index++) {
+                copies.get(index).deleted |= isDeleted(batch, index);
+            }
+        }
+        restoredRecordsByProducerId.forEach((producerId, records) -> matchRestoredRecords(
+                        Objects.requireNonNull(sourcesByProducerId.get(producerId)), records)
+                .forEach(copies -> copies.restored = true));
+    }
+
+    /** A run omits only records that have another copy or were deleted, so of several equal records the others match first. */
+    private List<RecordCopies> matchRestoredRecords(RemovedBatch source, List<RecordIdentity> restoredRecords) {
+        Map<Content, Deque<RecordCopies>> candidates = new HashMap<>();
+        for (int index = 0; index < source.recordCount(); index++) {
+            RecordCopies copies = getCopies(source, index);
+            Deque<RecordCopies> equalRecords =
+                    candidates.computeIfAbsent(new Content(source.identities().get(index)), _ -> new ArrayDeque<>());
+            if (copies.attemptCount > 1 || copies.stored || copies.deleted) {
+                equalRecords.addLast(copies);
+            } else {
+                equalRecords.addFirst(copies);
+            }
+        }
+        return restoredRecords.stream()
+                .map(record -> candidates.getOrDefault(new Content(record), new ArrayDeque<>()))
+                .map(equalRecords -> equalRecords.isEmpty() ? new RecordCopies() : equalRecords.removeFirst())
+                .toList();
+    }
+
+    private RecordCopies getCopies(RemovedBatch batch, int index) {
+        return Objects.requireNonNull(copiesByPosition.get(batch.position())).get(index);
+    }
+
+    private boolean isDeleted(RemovedBatch batch, int index) {
         OffsetGap gap = quarantine.findGap(batch.position());
-        boolean isUncertain = gap == null
+        return gap != null && batch.position().offset() + index < gap.deletedOffset();
+    }
+
+    private boolean isUncertain(RemovedBatch batch) {
+        return quarantine.findGap(batch.position()) == null
                 || quarantine.getLeaderLog().logStartOffset()
                         > quarantine.getGaps().skipForward(batch.divergenceOffset());
-        boolean hasLaterCopy = !plannedProducerIds.add(batch.restoreProducerId());
-        for (int index = batch.recordCount() - 1; index >= 0; index--) {
-            boolean isRetried = !batch.identities().isEmpty()
-                    && retries.addOriginal(batch.identities().get(index));
+    }
+
+    private void classifyRecords(RemovedBatch batch, boolean includesUncertain) {
+        boolean isBatchUncertain = isUncertain(batch);
+        for (int index = 0; index < batch.recordCount(); index++) {
+            RecordCopies copies = getCopies(batch, index);
+            boolean mayBeRestored = batch.producerId() >= 0
+                    && unattributedContentHashes.contains(
+                            batch.identities().get(index).contentHash());
             Status status;
-            if (gap != null && batch.position().offset() + index < gap.deletedOffset()) {
+            if (isDeleted(batch, index)) {
                 status = Status.DELETED;
-            } else if (isRetried || hasLaterCopy) {
+            } else if (copies.stored || copies.deleted || copies.planned) {
                 status = Status.RETRIED;
-            } else if (restoredProducerIds.contains(batch.restoreProducerId())) {
+            } else if (copies.restored) {
                 status = Status.RESTORED;
-            } else if (isUncertain && !includesUncertain) {
+            } else if (restoredRecordsByProducerId.containsKey(batch.restoreProducerId())) {
+                // The run that restored the batch's other records found another copy of this one.
+                status = Status.RETRIED;
+            } else if ((isBatchUncertain || mayBeRestored) && !includesUncertain) {
                 status = Status.UNCERTAIN;
             } else {
                 status = Status.MISSING;
                 missingRecords.computeIfAbsent(batch, _ -> new BitSet()).set(index);
             }
+            copies.planned |= status != Status.RETRIED;
             recordCounts.merge(status, 1L, Long::sum);
         }
     }
 
-    private MemoryRecords rebuildBatch(RemovedBatch removed, RecordBatch batch) {
-        BitSet indexes = Objects.requireNonNull(missingRecords.get(removed));
-        List<SimpleRecord> records = new ArrayList<>();
-        for (Record record : batch) {
-            if (indexes.get((int) (record.offset() - batch.baseOffset()))) {
-                records.add(new SimpleRecord(record));
-            }
+    private record Content(UUID hash, long timestampMs) {
+        Content(RecordIdentity record) {
+            this(record.contentHash(), record.timestampMs());
         }
-        return MemoryRecords.withIdempotentRecords(
-                Compression.of(batch.compressionType()).build(),
-                removed.restoreProducerId(),
-                (short) 0,
-                0,
-                records.toArray(SimpleRecord[]::new));
     }
 }

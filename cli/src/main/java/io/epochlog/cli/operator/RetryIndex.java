@@ -1,11 +1,9 @@
 package io.epochlog.cli.operator;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -13,32 +11,49 @@ import java.util.UUID;
  * in a higher producer epoch and keeps its timestamp.
  */
 final class RetryIndex {
-    private final Set<SequenceKey> sequenceKeys = new HashSet<>();
-    private final Map<TimestampKey, NavigableSet<Long>> producerPositions = new HashMap<>();
+    private final Map<SequenceKey, RecordCopies> copiesBySequence = new HashMap<>();
+    private final Map<TimestampKey, NavigableMap<Long, RecordCopies>> producerPositions = new HashMap<>();
 
-    private record SequenceKey(UUID contentHash, long producerPosition) {}
+    private record SequenceKey(long producerId, UUID contentHash, long producerPosition) {
+        SequenceKey(RecordIdentity record) {
+            this(record.producerId(), record.contentHash(), record.producerPosition());
+        }
+    }
 
-    private record TimestampKey(UUID contentHash, long timestampMs) {}
+    private record TimestampKey(long producerId, UUID contentHash, long timestampMs) {}
 
+    /** Adds a record of the log. */
     void addRecord(RecordIdentity record) {
-        sequenceKeys.add(new SequenceKey(record.contentHash(), record.producerPosition()));
-        getProducerPositions(record).add(record.producerPosition());
+        RecordCopies copies = new RecordCopies();
+        copies.stored = true;
+        addCopy(record, copies);
     }
 
-    /** Adds a record that is older than all others, and returns whether one of those is its retry. */
-    boolean addOriginal(RecordIdentity record) {
-        // A renumbered record is the retry of only one original, even if several are equal.
-        boolean isRetried = sequenceKeys.contains(new SequenceKey(record.contentHash(), record.producerPosition()))
-                || getProducerPositions(record)
-                                .tailSet(record.getNextEpochPosition(), true)
-                                .pollLast()
-                        != null;
-        addRecord(record);
-        return isRetried;
+    /** Adds a record that is older than all others, and returns its copies, which include any retry among those. */
+    RecordCopies addOriginal(RecordIdentity record) {
+        RecordCopies copies = copiesBySequence.get(new SequenceKey(record));
+        if (copies == null) {
+            // A renumbered record is the retry of only one original, even if several are equal.
+            Map.Entry<Long, RecordCopies> renumbered = getProducerPositions(record)
+                    .tailMap(record.getNextEpochPosition(), true)
+                    .pollLastEntry();
+            copies = renumbered == null ? new RecordCopies() : renumbered.getValue();
+        }
+        copies.attemptCount++;
+        addCopy(record, copies);
+        return copies;
     }
 
-    private NavigableSet<Long> getProducerPositions(RecordIdentity record) {
+    private void addCopy(RecordIdentity record, RecordCopies copies) {
+        if (record.producerId() >= 0) {
+            copiesBySequence.put(new SequenceKey(record), copies);
+            getProducerPositions(record).put(record.producerPosition(), copies);
+        }
+    }
+
+    private NavigableMap<Long, RecordCopies> getProducerPositions(RecordIdentity record) {
         return producerPositions.computeIfAbsent(
-                new TimestampKey(record.contentHash(), record.timestampMs()), _ -> new TreeSet<>());
+                new TimestampKey(record.producerId(), record.contentHash(), record.timestampMs()),
+                _ -> new TreeMap<>());
     }
 }

@@ -20,18 +20,27 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log is {@code 1:[0,3)}, followed by the forced epoch 5, whose gap ends at offset 1,000. */
 final class RestorePlanTest {
     private static final long GAP_END = 1_000;
     private static final long PRODUCER_ID = 7;
+    private static final int BASE_TIMESTAMP_POSITION = 27;
 
     private final List<ByteBuffer> log = new ArrayList<>();
     private List<EpochEntry> history = List.of(new EpochEntry(1, 0), new EpochEntry(5, 3));
+    private final List<OffsetGap> laterGaps = new ArrayList<>();
     private long deletedOffset;
     private long logStartOffset;
     private int remainingAppendCount = Integer.MAX_VALUE;
@@ -129,6 +138,106 @@ final class RestorePlanTest {
     }
 
     @Test
+    void rebatchedRetryIsNotRestoredAfterItsOriginal() throws IOException {
+        QuarantineFile original = createFile(createBatch(1, 3, 0, 3, "a"));
+        restoreRecords(original);
+        restoreRecords(original, createFile(createBatch(2, 3, 0, 3, "a", "b")));
+        assertThat(listValues()).containsExactly("a", "b");
+    }
+
+    @Test
+    void needsConsentIfAnEqualRecordWasRestoredFromAnUnavailableFile() throws IOException {
+        restoreRecords(createFile(createBatch(1, 3, 0, 3, "a")));
+        RestorePlan plan = restoreRecords(createFile(createBatch(2, 3, 0, 3, "a", "b")));
+        assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(1);
+        assertThat(listValues()).containsExactly("a", "b");
+    }
+
+    @Test
+    void recordThatAnInterruptedRunOmittedIsRestoredFromItsRetry() throws IOException {
+        QuarantineFile[] files = {
+            createFile(createBatch(1, 3, 0, 3, "a", "b")), createFile(createBatch(2, 3, 1, 0, "b", "c"))
+        };
+        remainingAppendCount = 1;
+        assertThatThrownBy(() -> restoreRecords(files)).hasMessage("the response was lost");
+        restoreRecords(files);
+        assertThat(listValues()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void copyWithADamagedEpochDoesNotHideTheIntactOne() throws IOException {
+        QuarantineFile[] files = {
+            createFile(createBatch(1, 3, 0, 3, "a")), createFile(createBatch(1 + 256, 3, 0, 3, "a"))
+        };
+        restoreRecords(files);
+        assertThat(listValues()).containsExactly("a");
+        assertThat(readQuarantine(files).getProblems())
+                .singleElement()
+                .asString()
+                .contains("damaged position");
+    }
+
+    @Test
+    void keepsTheOrderIfASecondElectionRemovesRestoredRecords() throws IOException {
+        QuarantineFile original = createFile(createBatch(1, 3, 0, 3, "a"), createBatch(1, 4, 0, 4, "b"));
+        remainingAppendCount = 1;
+        assertThatThrownBy(() -> restoreRecords(original)).hasMessage("the response was lost");
+        QuarantineFile restored = createFile(log.removeLast());
+        history = List.of(new EpochEntry(1, 0), new EpochEntry(7, 3));
+        laterGaps.add(new OffsetGap(7, 3, 2 * GAP_END, 0));
+
+        restoreRecords(original, restored);
+        assertThat(listValues()).containsExactly("a", "b");
+    }
+
+    /** The last header key is not UTF-8, and the timestamps are negative. */
+    @ParameterizedTest(name = "deletedCount={0}")
+    @ValueSource(ints = {0, 1})
+    void restoresRecordsThatKafkasBuilderCannotEncode(int deletedCount) throws IOException {
+        ByteBuffer batch = MemoryRecords.withIdempotentRecords(
+                        3,
+                        Compression.NONE,
+                        PRODUCER_ID,
+                        (short) 0,
+                        3,
+                        1,
+                        new SimpleRecord(0, Utils.utf8("a")),
+                        new SimpleRecord(0, null, Utils.utf8("b"), new Header[] {new RecordHeader("k", null)}))
+                .buffer();
+        batch.put(batch.limit() - 2, (byte) 0xF1).putLong(BASE_TIMESTAMP_POSITION, -5);
+        deletedOffset = 3 + deletedCount;
+
+        restoreRecords(createFile(batch));
+        assertThat(listValues()).hasSize(2 - deletedCount).endsWith("b");
+        assertThat(log.getLast().get(log.getLast().limit() - 2)).isEqualTo((byte) 0xF1);
+        assertThat(RemovedBatch.decodeBatch(log.getLast())).allMatch(record -> record.timestamp() == -5);
+    }
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void restoresPartOfACompressedBatch(CompressionType type) throws IOException {
+        deletedOffset = 4;
+        restoreRecords(createFile(MemoryRecords.withIdempotentRecords(
+                        3,
+                        Compression.of(type).build(),
+                        PRODUCER_ID,
+                        (short) 0,
+                        3,
+                        1,
+                        new SimpleRecord(10, Utils.utf8("a")),
+                        new SimpleRecord(500, Utils.utf8("b")),
+                        new SimpleRecord(7, Utils.utf8("c")))
+                .buffer()));
+
+        RecordBatch batch = RemovedBatch.decodeBatch(log.getLast());
+        batch.ensureValid();
+        assertThat(listValues()).containsExactly("b", "c");
+        assertThat(batch)
+                .map(record -> record.offset() + "@" + record.timestamp())
+                .containsExactly("1000@500", "1001@7");
+    }
+
+    @Test
     void keepsEqualRecordsThatAreNotRetries() throws IOException {
         restoreRecords(createFile(
                 createBatch(1, 3, 0, 3, "a"),
@@ -207,7 +316,8 @@ final class RestorePlanTest {
                         endOffset,
                         new LogPosition(5, endOffset),
                         0),
-                new OffsetGaps(List.of(new OffsetGap(5, 3, GAP_END, deletedOffset))),
+                new OffsetGaps(Stream.concat(Stream.of(new OffsetGap(5, 3, GAP_END, deletedOffset)), laterGaps.stream())
+                        .toList()),
                 List.of(files));
     }
 

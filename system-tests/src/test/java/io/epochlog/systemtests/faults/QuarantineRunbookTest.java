@@ -3,6 +3,7 @@ package io.epochlog.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochlog.launcher.ClusterDirectory;
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.StockClients;
@@ -85,6 +86,36 @@ class QuarantineRunbookTest {
                         "offset=7 timestamp=1007 key=\"key-7\" value=\"value-7\" headers=[{\"key\":\"index\",\"value\":\"7\"}");
         checkRestoration(copy);
         checkCountsExcludeGaps();
+    }
+
+    @Test
+    void restoresFromQuarantinedWalFiles() throws Exception {
+        fixture.getClients().createTopic(TOPIC, 2);
+        produceRecords(0, 3);
+        control.verifyReplicas();
+        fixture.getCluster().killNode(0);
+        produceRecords(3, 8);
+        control.killTogether(List.of(1, 2));
+        ClusterDirectory directory = fixture.getCluster().getDirectory();
+        Path quarantine = Files.createDirectories(directory.getDataDirectory(0).resolve("quarantine"));
+        try (Stream<Path> files = Files.list(directory.getDataDirectory(1).resolve("wal"))) {
+            for (Path file : files.toList()) {
+                Files.move(file, quarantine.resolve("recovery-1." + file.getFileName()));
+            }
+        }
+        List.of(1, 2).forEach(fixture.getCluster()::wipeDisk);
+        control.startBroker(0);
+        runJsonCommand("partition", "force-election", "--all", "--broker=0", "--accept-data-loss");
+        fixture.getCluster().startCluster();
+
+        assertThat(runJsonCommand("quarantine", "restore", "--execute").findValuesAsText("missing_count"))
+                .containsExactly("5", "5");
+        for (TopicPartition partition : PARTITIONS) {
+            assertThat(readRecords(partition))
+                    .isEqualTo(IntStream.range(0, 8)
+                            .mapToObj(index -> createRecord(partition, index))
+                            .toList());
+        }
     }
 
     private void checkListing() {
