@@ -43,7 +43,13 @@ public final class LocalCluster {
     /** Opens an existing cluster. Nodes started through the result outlive this JVM. */
     public static LocalCluster open(Path directory) {
         LocalCluster cluster = new LocalCluster(directory, ProcessLifetime.DETACHED);
-        cluster.manifestFile.readManifest();
+        List<NodeSpec> nodes = cluster.getSpec().listNodes();
+        cluster.manifestFile.runLocked(() -> {
+            for (NodeSpec node : nodes) {
+                NodeConfigFile.relocateDataDirectory(cluster.directory, node);
+            }
+            return nodes;
+        });
         return cluster;
     }
 
@@ -193,6 +199,7 @@ public final class LocalCluster {
             ClusterSpec spec = manifest.spec().withAddedBroker().withBrokerCpus(cpuLists);
             spec.validateLayout();
             NodeSpec added = spec.listNodes(NodeRole.BROKER).getLast();
+            requireCertificate(spec, added);
             NodeConfigFile.writeConfig(directory, spec, added);
             manifestFile.writeManifest(new Manifest(spec, manifest.processes()));
             return added;
@@ -211,12 +218,7 @@ public final class LocalCluster {
             ClusterSpec spec = manifest.spec().withAddedControllers();
             spec.validateLayout();
             List<NodeSpec> nodes = spec.listAddedControllers();
-            Path certificateFile =
-                    getSecurity().getNodeCertificateFile(nodes.getLast().id());
-            if (ClusterSecurity.isSecure(spec) && !Files.exists(certificateFile)) {
-                throw new LauncherException(certificateFile
-                        + " does not exist, and the key of the cluster's certificate authority is not stored");
-            }
+            requireCertificate(spec, nodes.getLast());
             for (NodeSpec node : spec.listNodes()) {
                 NodeConfigFile.writeConfig(directory, spec, node);
             }
@@ -355,6 +357,14 @@ public final class LocalCluster {
             }
             return started;
         });
+    }
+
+    private void requireCertificate(ClusterSpec spec, NodeSpec node) {
+        Path certificateFile = getSecurity().getNodeCertificateFile(node.id());
+        if (ClusterSecurity.isSecure(spec) && !Files.exists(certificateFile)) {
+            throw new LauncherException(certificateFile
+                    + " does not exist, and the key of the cluster's certificate authority is not stored");
+        }
     }
 
     /** Kills all of {@code nodes} if one exits or does not reach the state in time. */

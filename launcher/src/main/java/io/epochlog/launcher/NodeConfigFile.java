@@ -2,6 +2,7 @@ package io.epochlog.launcher;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
@@ -40,6 +41,29 @@ final class NodeConfigFile {
 
         Path file = directory.getConfigFile(node.id());
         Files.createDirectories(file.getParent());
+        storeConfig(config, file);
+    }
+
+    /** After a cluster directory was copied or moved, a node's file still names the data directory at the old location. */
+    static void relocateDataDirectory(ClusterDirectory directory, NodeSpec node) throws IOException {
+        Path file = directory.getConfigFile(node.id());
+        if (!Files.exists(file)) {
+            return;
+        }
+        Properties config = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            config.load(reader);
+        }
+        Path ownPath = directory.getDataDirectory(node.id());
+        Path configuredPath = Path.of(config.getProperty("data.directory", ""));
+        if (!configuredPath.equals(ownPath)
+                && configuredPath.endsWith(directory.root().relativize(ownPath))) {
+            config.put("data.directory", ownPath.toString());
+            storeConfig(config, file);
+        }
+    }
+
+    private static void storeConfig(Properties config, Path file) throws IOException {
         try (OutputStream output = Files.newOutputStream(file)) {
             config.store(output, "Rewritten by every 'epochlog cluster start'. Use --set to change a setting.");
         }

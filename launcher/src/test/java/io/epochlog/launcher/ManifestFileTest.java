@@ -54,6 +54,35 @@ class ManifestFileTest {
                 .hasMessageContaining("cluster.json");
     }
 
+    @Test
+    void nodeOfACopiedDirectoryUsesTheCopy() throws IOException {
+        writeCluster("original", ClusterSpec.DEFAULTS);
+        ExternalCommand.runChecked(
+                "cp",
+                "-r",
+                root.resolve("original").toString(),
+                root.resolve("copy").toString());
+
+        ClusterDirectory copy = LocalCluster.open(root.resolve("copy")).getDirectory();
+        assertThat(Files.readAllLines(copy.getConfigFile(0))).contains("data.directory=" + copy.getDataDirectory(0));
+    }
+
+    @Test
+    void brokerWithoutACertificateIsNotAdded() throws IOException {
+        writeCluster("secure", ClusterSpec.DEFAULTS.withSettings(ClusterSecurity.createSettings()));
+
+        assertThatThrownBy(() -> LocalCluster.open(root.resolve("secure")).addBroker(null))
+                .hasMessageContaining("node-3.pem does not exist");
+        assertThat(readManifest("secure").spec().brokerCount()).isEqualTo(3);
+    }
+
+    private void writeCluster(String directoryName, ClusterSpec spec) throws IOException {
+        ClusterDirectory directory = new ClusterDirectory(root.resolve(directoryName));
+        NodeConfigFile.writeConfig(
+                directory, spec, spec.listNodes(NodeRole.BROKER).getFirst());
+        new ManifestFile(directory).writeManifest(new Manifest(spec, Map.of()));
+    }
+
     private Manifest readManifest(String directoryName) {
         return new ManifestFile(new ClusterDirectory(root.resolve(directoryName))).readManifest();
     }
