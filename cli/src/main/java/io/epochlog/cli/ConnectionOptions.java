@@ -8,6 +8,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -68,7 +70,10 @@ public final class ConnectionOptions {
     public Properties getClientProperties() {
         int timeoutMs = Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE);
         Properties properties = new Properties();
-        properties.put("default.api.timeout.ms", Integer.toString(timeoutMs));
+        // The admin client refuses an API timeout below its request timeout.
+        int fileRequestTimeoutMs = (int) ConfigDef.parseType(
+                "request.timeout.ms", getFileSettings().getOrDefault("request.timeout.ms", "0"), ConfigDef.Type.INT);
+        properties.put("default.api.timeout.ms", Integer.toString(Math.max(timeoutMs, fileRequestTimeoutMs)));
         properties.put("max.block.ms", Integer.toString(timeoutMs));
         // Shorter than the operation's timeout, so that a request to a frozen broker is retried at another.
         properties.put("request.timeout.ms", Integer.toString(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
@@ -145,13 +150,19 @@ public final class ConnectionOptions {
         Properties properties = new Properties();
         try {
             // Editors may prepend a byte order mark.
-            properties.load(new StringReader(Files.readString(file).replaceFirst("^\\x{FEFF}", "")));
+            properties.load(new StringReader(
+                    new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replaceFirst("^\\x{FEFF}", "")));
         } catch (IOException | IllegalArgumentException e) {
             throw new CommandException("cannot read --command-config " + file + ": " + e, e);
         }
         Map<String, String> settings = new TreeMap<>();
         properties.forEach(
                 (key, value) -> settings.put(key.toString(), value.toString().strip()));
+        settings.forEach((key, value) -> {
+            if (value.indexOf(Main.REPLACEMENT_CHARACTER) >= 0) {
+                throw new CommandException("the value of " + key + " in " + file + " is not in UTF-8");
+            }
+        });
         return settings;
     }
 }

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -107,6 +108,11 @@ final class ConsumeCommand implements Callable<Integer> {
             // Unlike System.out, this stream reports a failed write, such as to a closed pipe.
             printRecords(
                     consumer,
+                    new ConsumerPositions(
+                            consumer,
+                            getStartPolicy(),
+                            partitions,
+                            command.commandLine().getErr()),
                     new RecordPrinter(new FileOutputStream(FileDescriptor.out), output.isJson(), keySeparator),
                     endOffsets);
         } finally {
@@ -134,14 +140,18 @@ final class ConsumeCommand implements Callable<Integer> {
         Properties properties = connection.getRecordClientProperties();
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
-        if (startsAtBeginning) {
-            properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-        }
+        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
         if (groupId != null) {
             properties.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
         }
         return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    private String getStartPolicy() {
+        return startsAtBeginning
+                ? "earliest"
+                : connection.getClientProperties().getProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "latest");
     }
 
     private void selectStartPosition(KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
@@ -164,12 +174,24 @@ final class ConsumeCommand implements Callable<Integer> {
     }
 
     private void printRecords(
-            KafkaConsumer<byte[], byte[]> consumer, RecordPrinter printer, Map<TopicPartition, Long> endOffsets)
+            KafkaConsumer<byte[], byte[]> consumer,
+            ConsumerPositions positions,
+            RecordPrinter printer,
+            Map<TopicPartition, Long> endOffsets)
             throws IOException {
         long lastRecordNanos = System.nanoTime();
-        while (printedCount < maxRecordCount && !JvmShutdown.isInProgress() && !hasReachedEnd(consumer, endOffsets)) {
-            ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+        while (printedCount < maxRecordCount && !JvmShutdown.isInProgress()) {
+            ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
+            try {
+                if (hasReachedEnd(consumer, endOffsets)) {
+                    break;
+                }
+                records = consumer.poll(POLL_TIMEOUT);
+            } catch (InvalidOffsetException e) {
+                positions.handleInvalidOffset(e);
+            }
             if (!records.isEmpty()) {
+                positions.recordDelivery(records.partitions());
                 printBatch(consumer, printer, records);
                 lastRecordNanos = System.nanoTime();
             }

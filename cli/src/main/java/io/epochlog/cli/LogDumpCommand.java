@@ -210,7 +210,7 @@ final class LogDumpCommand implements Callable<Integer> {
         output.print(entry, () -> String.join(" ", entry.type(), Table.formatCell(entry.partition()), entry.details()));
     }
 
-    /** Returns whether to continue, which a closed pipe also ends. */
+    /** Returns whether to continue, which a failed write also ends. {@link Main} reports that. */
     private boolean printBatch(@Nullable PartitionId partitionId, ByteBuffer bytes) {
         if (batchCount++ >= maxBatchCount) {
             return false;

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,11 +15,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -71,7 +73,7 @@ final class ProduceCommand implements Callable<Integer> {
     Integer partition;
 
     @Option(names = "--header", paramLabel = "KEY=VALUE", description = "Header of every record. Repeatable.")
-    Map<String, String> headers = new LinkedHashMap<>();
+    List<String> headerTexts = new ArrayList<>();
 
     @Option(
             names = "--compression",
@@ -86,13 +88,15 @@ final class ProduceCommand implements Callable<Integer> {
     /** When each record without an outcome was passed to the producer, which may block for one timeout before it accepts it. */
     private final NavigableMap<Long, Long> sendNanosByLine = new ConcurrentSkipListMap<>();
 
-    private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
+    /** Why a line was not sent or not acknowledged. */
+    private final NavigableMap<Long, String> failuresByLine = new ConcurrentSkipListMap<>();
 
     @Override
     public Integer call() throws ExecutionException, InterruptedException, IOException {
         if (keySeparator != null && keySeparator.isEmpty()) {
             throw new ParameterException(command.commandLine(), "--key-separator must not be empty");
         }
+        List<Header> headers = headerTexts.stream().map(this::parseHeader).toList();
         try (Admin admin = connection.createAdmin()) {
             TopicQueries.selectPartitions(admin, topic, partition == null ? List.of() : List.of(partition));
         }
@@ -105,16 +109,16 @@ final class ProduceCommand implements Callable<Integer> {
             waitForDelivery(
                     Thread.ofPlatform()
                             .daemon()
-                            .uncaughtExceptionHandler((_, failure) ->
-                                    firstFailure.compareAndSet(null, ErrorReporter.describeFailure(failure)))
-                            .start(() -> sendInput(lines, producer)),
+                            .uncaughtExceptionHandler((_, failure) -> failuresByLine.putIfAbsent(
+                                    lines.getLineNumber(), ErrorReporter.describeFailure(failure)))
+                            .start(() -> sendInput(lines, headers, producer, new SendWindow(deliveryTimeout))),
                     deliveryTimeout);
         } finally {
             producer.close(Duration.ZERO);
         }
-        if (firstFailure.get() != null) {
-            throw new CommandException(
-                    "%s; %d records were acknowledged".formatted(firstFailure.get(), acknowledgedCount.get()));
+        if (!failuresByLine.isEmpty()) {
+            throw new CommandException("%s; %d records were acknowledged"
+                    .formatted(failuresByLine.firstEntry().getValue(), acknowledgedCount.get()));
         }
         long recordCount = acknowledgedCount.get();
         command.commandLine()
@@ -124,17 +128,19 @@ final class ProduceCommand implements Callable<Integer> {
     }
 
     /**
-     * Returns once the input has ended or failed, and no record is pending. The client does not apply its delivery timeout
+     * Returns once the input has ended or a line has failed, and no earlier record is pending. The client does not apply its delivery timeout
      * while it waits for a producer ID, so this method does.
      */
     private void waitForDelivery(Thread inputThread, Duration deliveryTimeout) throws InterruptedException {
-        while ((inputThread.isAlive() && firstFailure.get() == null) || !sendNanosByLine.isEmpty()) {
+        while (failuresByLine.isEmpty()
+                ? inputThread.isAlive() || !sendNanosByLine.isEmpty()
+                : sendNanosByLine.lowerKey(failuresByLine.firstKey()) != null) {
             Map.Entry<Long, Long> oldest = sendNanosByLine.firstEntry();
             if (oldest != null
                     && System.nanoTime() - oldest.getValue()
                             > deliveryTimeout.plus(connection.getTimeout()).toNanos()) {
-                firstFailure.compareAndSet(
-                        null,
+                failuresByLine.putIfAbsent(
+                        oldest.getKey(),
                         "line %d was not acknowledged within %d ms; the producer may lack an ID (see 'epochlog cluster health')"
                                 .formatted(oldest.getKey(), deliveryTimeout.toMillis()));
                 return;
@@ -143,9 +149,12 @@ final class ProduceCommand implements Callable<Integer> {
         }
     }
 
-    private void sendInput(LineReader lines, KafkaProducer<byte[], byte[]> producer) {
+    private void sendInput(
+            LineReader lines, List<Header> headers, KafkaProducer<byte[], byte[]> producer, SendWindow window) {
         try {
-            sendLines(lines, producer);
+            sendLines(lines, headers, producer, window);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
@@ -173,28 +182,46 @@ final class ProduceCommand implements Callable<Integer> {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback receives every outcome.
-    private void sendLines(LineReader lines, KafkaProducer<byte[], byte[]> producer) throws IOException {
-        while (firstFailure.get() == null) {
+    private void sendLines(
+            LineReader lines, List<Header> headers, KafkaProducer<byte[], byte[]> producer, SendWindow window)
+            throws IOException, InterruptedException {
+        int headerBytes = headerTexts.stream().mapToInt(String::length).sum();
+        while (failuresByLine.isEmpty()) {
             byte[] line = lines.readLine();
             if (line == null) {
                 return;
             }
             long lineNumber = lines.getLineNumber();
             ProducerRecord<byte[], byte[]> record = createRecord(line, lineNumber);
-            headers.forEach((key, value) -> record.headers().add(key, value.getBytes(StandardCharsets.UTF_8)));
-            sendNanosByLine.put(lineNumber, System.nanoTime());
+            headers.forEach(record.headers()::add);
+            int recordBytes = line.length + headerBytes;
+            window.reserveBytes(recordBytes);
+            if (!failuresByLine.isEmpty()) {
+                return;
+            }
+            long sendNanos = System.nanoTime();
+            sendNanosByLine.put(lineNumber, sendNanos);
             producer.send(record, (_, failure) -> {
                 if (failure == null) {
                     acknowledgedCount.incrementAndGet();
                 } else {
-                    firstFailure.compareAndSet(
-                            null,
+                    failuresByLine.putIfAbsent(
+                            lineNumber,
                             "line %d was not acknowledged: %s"
                                     .formatted(lineNumber, ErrorReporter.describeFailure(failure)));
                 }
                 sendNanosByLine.remove(lineNumber);
+                window.releaseBytes(recordBytes, System.nanoTime() - sendNanos);
             });
         }
+    }
+
+    private Header parseHeader(String text) {
+        String[] keyAndValue = text.split("=", 2);
+        if (keyAndValue.length < 2) {
+            throw new ParameterException(command.commandLine(), "--header '" + text + "' is not KEY=VALUE");
+        }
+        return new RecordHeader(keyAndValue[0], keyAndValue[1].getBytes(StandardCharsets.UTF_8));
     }
 
     private ProducerRecord<byte[], byte[]> createRecord(byte[] line, long lineNumber) {

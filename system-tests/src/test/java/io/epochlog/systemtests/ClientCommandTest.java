@@ -3,16 +3,24 @@ package io.epochlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochlog.launcher.Installation;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerInterceptor;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -169,5 +177,91 @@ class ClientCommandTest {
         CLUSTER.runCommand("group", "reset-offsets", "reset", "--to-datetime", "2001-01-01T00:00:00Z", "--execute")
                 .assertSuccess();
         assertThat(clients.fetchCommittedOffsets("reset")).isEqualTo(Map.of(partition, 0L));
+    }
+
+    @Test
+    void consumeFailsInsteadOfSkippingToTheEndAfterADeletion() throws Exception {
+        String topic = clients.createTopic("deleted-position", 1);
+        TopicPartition partition = new TopicPartition(topic, 0);
+        clients.produceRecords(topic, 10);
+        CLUSTER.runCommand("consume", topic, "--group", topic, "--from-beginning", "--max-messages", "2")
+                .assertSuccess();
+        try (Admin admin = clients.createAdmin()) {
+            admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(5)))
+                    .all()
+                    .get();
+        }
+
+        CLUSTER.runCommand("consume", topic, "--group", topic, "--until-end", "--timeout", "90s")
+                .assertFailure(partition + "=2", "outside the log");
+        assertThat(clients.fetchCommittedOffsets(topic)).isEqualTo(Map.of(partition, 2L));
+    }
+
+    @Test
+    @Tag("long")
+    void produceSendsABacklogThatTakesLongerThanTheDeliveryTimeout(@TempDir Path directory) throws Exception {
+        String topic = clients.createTopic("backlog", 1);
+        Path config = Files.writeString(
+                directory.resolve("slow.properties"), "batch.size=0\ninterceptor.classes=" + SlowLink.class.getName());
+        CLUSTER.createCommand("produce", topic, "--command-config", config.toString())
+                .setInput(("x".repeat(1_000) + "\n").repeat(2_000))
+                .run()
+                .assertSuccess();
+        assertThat(clients.readTopic(topic)).hasSize(2_000);
+    }
+
+    @Test
+    void acceptsLongRequestTimeoutAndLatin1Comment(@TempDir Path directory) throws Exception {
+        Path config = Files.writeString(
+                directory.resolve("client.properties"),
+                "# M\u00e1laga\nrequest.timeout.ms=20000\n",
+                StandardCharsets.ISO_8859_1);
+        CLUSTER.runCommand("topic", "list", "--command-config", config.toString())
+                .assertSuccess();
+    }
+
+    @Test
+    void failedWriteToStandardOutputFailsTheCommand() {
+        new TestProcess("sh", "-c", "\"$@\" >/dev/full", "sh")
+                .addArguments(Installation.createCommand("completion").toArray(String[]::new))
+                .run()
+                .assertFailure("standard output is incomplete");
+    }
+
+    /** Limits a producer to 100 records a second, by delaying its network thread. */
+    public static final class SlowLink implements ProducerInterceptor<byte[], byte[]> {
+        @Override
+        public ProducerRecord<byte[], byte[]> onSend(ProducerRecord<byte[], byte[]> record) {
+            return record;
+        }
+
+        @Override
+        public void onAcknowledgement(RecordMetadata metadata, Exception failure) {
+            Utils.sleep(10);
+        }
+
+        @Override
+        public void configure(Map<String, ?> settings) {}
+
+        @Override
+        public void close() {}
+    }
+
+    @Test
+    void produceFailsIfStandardInputIsClosed(@TempDir Path directory) throws Exception {
+        String topic = clients.createTopic("closed-input", 1);
+        Path archive = Installation.getHomeDirectory()
+                .resolve("target/epochlog-" + System.getProperty("epochlog.version") + ".tar.gz");
+        new TestProcess(
+                        "sh",
+                        "-c",
+                        "tar -xzf \"$0\" --strip-components 1 && bin/epochlog \"$@\" <&-",
+                        archive.toString())
+                .addArguments("produce", topic, "--bootstrap-server", CLUSTER.getBootstrapServers())
+                .setWorkingDirectory(directory)
+                .setEnvironment("JAVA_HOME", System.getProperty("java.home"))
+                .run()
+                .assertFailure("0 records were acknowledged");
+        assertThat(clients.readTopic(topic)).isEmpty();
     }
 }

@@ -142,14 +142,24 @@ class DistributionTest {
                 print_completions epochlog topic create --part
                 """;
 
-        CommandResult result = new TestProcess("bash", "-c", script)
-                .setWorkingDirectory(directory)
-                .setEnvironment("JAVA_HOME", System.getProperty("java.home"))
-                .run();
+        CommandResult result = runScript(script);
 
         assertThat(result.assertSuccess().getLines())
                 .map(String::strip)
                 .containsExactly("cluster", "health", "--partitions");
+    }
+
+    @Test
+    void argumentsAreUtf8InAnyLocale() {
+        runScript("LC_ALL=C ./epochlog \"$(printf 'M\\303\\241laga')\"").assertFailure(2, "'M\u00e1laga'");
+        runScript("./epochlog topic create \"$(printf 'M\\341laga')\"").assertFailure(2, "cannot be decoded as UTF-8");
+    }
+
+    private CommandResult runScript(String script) {
+        return new TestProcess("bash", "-c", script)
+                .setWorkingDirectory(directory)
+                .setEnvironment("JAVA_HOME", System.getProperty("java.home"))
+                .run();
     }
 
     private TestProcess createCommand(String... arguments) {

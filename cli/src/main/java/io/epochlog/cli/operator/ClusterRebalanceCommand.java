@@ -65,7 +65,7 @@ public final class ClusterRebalanceCommand extends AdminCommand {
                 .forEach(change -> reassignments.put(
                         new TopicPartition(change.topic(), change.partition()),
                         Optional.of(new NewPartitionReassignment(change.after()))));
-        admin.alterPartitionReassignments(reassignments).all().get();
+        ReassignmentRequests.startReassignments(admin, reassignments);
         if (shouldReturnEarly) {
             progress.println("The moves have started. 'epochlog reassignment status' shows their progress.");
         } else {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -19,6 +21,9 @@ import org.apache.kafka.common.errors.NoReassignmentInProgressException;
 final class ReassignmentRequests {
     private static final String THROTTLE_KEY = "leader.replication.throttled.rate";
     private static final ConfigResource CLUSTER_RESOURCE = new ConfigResource(ConfigResource.Type.BROKER, "");
+
+    /** With 16 replicas and a topic for each partition, this stays below the default {@code client.max.request.entries}. */
+    private static final int MAX_PARTITIONS_PER_REQUEST = 2_000;
 
     private ReassignmentRequests() {}
 
@@ -41,23 +46,39 @@ final class ReassignmentRequests {
                 .get();
     }
 
+    static void startReassignments(Admin admin, Map<TopicPartition, Optional<NewPartitionReassignment>> reassignments)
+            throws ExecutionException, InterruptedException {
+        for (var request : splitRequests(reassignments)) {
+            admin.alterPartitionReassignments(request).all().get();
+        }
+    }
+
     /** Returns the number of cancelled reassignments, which excludes those that completed first. */
     static int cancelReassignments(Admin admin, Collection<TopicPartition> partitions)
             throws ExecutionException, InterruptedException {
         Map<TopicPartition, Optional<NewPartitionReassignment>> cancellations = new HashMap<>();
         partitions.forEach(partition -> cancellations.put(partition, Optional.empty()));
         int cancelledCount = 0;
-        for (KafkaFuture<Void> result :
-                admin.alterPartitionReassignments(cancellations).values().values()) {
-            try {
-                result.get();
-                cancelledCount++;
-            } catch (ExecutionException e) {
-                if (!(e.getCause() instanceof NoReassignmentInProgressException)) {
-                    throw e;
+        for (var request : splitRequests(cancellations)) {
+            for (KafkaFuture<Void> result :
+                    admin.alterPartitionReassignments(request).values().values()) {
+                try {
+                    result.get();
+                    cancelledCount++;
+                } catch (ExecutionException e) {
+                    if (!(e.getCause() instanceof NoReassignmentInProgressException)) {
+                        throw e;
+                    }
                 }
             }
         }
         return cancelledCount;
+    }
+
+    private static <T> List<Map<TopicPartition, T>> splitRequests(Map<TopicPartition, T> entries) {
+        return entries.entrySet().stream()
+                .gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_REQUEST))
+                .map(window -> window.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
+                .toList();
     }
 }

@@ -1,0 +1,79 @@
+package io.epochlog.cli;
+
+import java.io.PrintWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+
+/** Positions a consumer that has {@code auto.offset.reset=none}, and never passes a record silently. */
+final class ConsumerPositions {
+    private final Consumer<?, ?> consumer;
+    private final String startPolicy;
+    private final Set<TopicPartition> initialPartitions;
+    private final PrintWriter errorOutput;
+    /** The partitions that start at the log start and have delivered nothing yet. Retention can still move that start. */
+    private final Set<TopicPartition> partitionsAtLogStart = new HashSet<>();
+
+    /** {@code startPolicy} is a value of {@code auto.offset.reset}. It applies to those {@code initialPartitions} that have no committed offset. */
+    ConsumerPositions(
+            Consumer<?, ?> consumer,
+            String startPolicy,
+            List<TopicPartition> initialPartitions,
+            PrintWriter errorOutput) {
+        if (!List.of("earliest", "latest", "none").contains(startPolicy)) {
+            throw new CommandException("auto.offset.reset=" + startPolicy + " must be earliest, latest or none");
+        }
+        this.consumer = consumer;
+        this.startPolicy = startPolicy;
+        this.initialPartitions = Set.copyOf(initialPartitions);
+        this.errorOutput = errorOutput;
+    }
+
+    void recordDelivery(Set<TopicPartition> partitions) {
+        partitionsAtLogStart.removeAll(partitions);
+    }
+
+    /** Seeks where that skips no record, and throws otherwise. */
+    void handleInvalidOffset(InvalidOffsetException failure) {
+        switch (failure) {
+            case LogTruncationException truncation
+            when truncation.divergentOffsets().keySet().containsAll(truncation.partitions()) ->
+                truncation.divergentOffsets().forEach((partition, divergence) -> {
+                    errorOutput.printf(
+                            "warning: a forced election removed the records of %s from offset=%d on; continuing there%n",
+                            partition, divergence.offset());
+                    consumer.seek(partition, divergence);
+                });
+            case OffsetOutOfRangeException outOfRange -> {
+                if (!partitionsAtLogStart.containsAll(outOfRange.partitions())) {
+                    throw new CommandException(
+                            "the positions " + outOfRange.offsetOutOfRangePartitions()
+                                    + " are outside the log, so unread records may have been deleted; choose a position with --offset or 'epochlog group reset-offsets'",
+                            failure);
+                }
+                consumer.seekToBeginning(outOfRange.partitions());
+            }
+            default -> {
+                if (startPolicy.equals("none")) {
+                    throw failure;
+                }
+                failure.partitions().forEach(this::seekToStart);
+            }
+        }
+    }
+
+    /** All records of a partition that was added after the command started are new. */
+    private void seekToStart(TopicPartition partition) {
+        if (startPolicy.equals("latest") && initialPartitions.contains(partition)) {
+            consumer.seekToEnd(List.of(partition));
+        } else {
+            partitionsAtLogStart.add(partition);
+            consumer.seekToBeginning(List.of(partition));
+        }
+    }
+}
