@@ -82,28 +82,37 @@ final class BrokerAwaitSafeStopCommand implements Runnable {
     /** A bootstrap server can be restarting, so a failed query is repeated too. */
     private Optional<String> queryProblem(Set<Integer> stoppingIds) {
         try {
-            return ClusterView.queryCluster(connection, cluster -> findProblem(cluster, stoppingIds));
+            return ClusterView.queryCluster(
+                    connection, cluster -> findProblem(cluster, stoppingIds, connection.getTimeout()));
         } catch (CommandException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
-    private static Optional<String> findProblem(ClusterView cluster, Set<Integer> stoppingIds) {
-        if (!cluster.isMetadataCurrent()) {
+    static Optional<String> findProblem(ClusterView cluster, Set<Integer> stoppingIds, Duration timeout) {
+        ControllerHealth controllers = ControllerHealth.fetchHealth(cluster, timeout);
+        if (!cluster.isMetadataCurrent() || controllers.activeId() == null) {
             return Optional.of("no controller is active, so leadership cannot move");
         }
         List<String> problems = new ArrayList<>();
-        for (String topicName : cluster.getTopicNames()) {
-            Topic topic = cluster.fetchTopic(topicName);
+        List<Topic> topics = cluster.fetchAllTopics();
+        WritablePartitions writable = new WritablePartitions(cluster, topics);
+        for (Topic topic : topics) {
             int requiredCount = topic.config().getMinInSyncReplicas();
             for (int index = 0; index < topic.partitions().size(); index++) {
                 PartitionState partition = topic.partitions().get(index);
                 long remainingCount = partition.isr().stream()
                         .filter(member -> !stoppingIds.contains(member.brokerId()) && cluster.isLive(member))
+                        .filter(member -> !controllers.diskFullBrokerIds().contains(member.brokerId()))
                         .count();
-                if (remainingCount < requiredCount && !Collections.disjoint(partition.replicas(), stoppingIds)) {
+                if (Collections.disjoint(partition.replicas(), stoppingIds)) {
+                    continue;
+                }
+                if (remainingCount < requiredCount) {
                     problems.add(topic.name() + "-" + index + " with " + remainingCount + " of min.insync.replicas="
                             + requiredCount);
+                } else if (writable.isRefusing(topic, index)) {
+                    problems.add(topic.name() + "-" + index + ", whose leader cannot commit");
                 }
             }
         }

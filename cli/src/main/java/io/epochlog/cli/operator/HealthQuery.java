@@ -1,12 +1,9 @@
 package io.epochlog.cli.operator;
 
-import io.epochlog.kafka.operator.OperatorRequest;
-import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.launcher.ClusterHealth;
 import io.epochlog.launcher.ClusterMetadata;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import java.time.Duration;
@@ -22,12 +19,12 @@ import org.apache.kafka.common.TopicPartitionInfo;
 
 /**
  * Collects one {@link HealthReport}. It uses operator requests, because Kafka's Metadata omits the topics that the caller's
- * ACLs hide. Without an active controller nobody records failures, so it then asks each broker what it can commit.
+ * ACLs hide. Without an active controller nobody records failures, so a broker that does not answer then counts as down.
  */
 final class HealthQuery {
     private final ClusterView view;
     private final Set<BrokerIncarnation> liveBrokers = new HashSet<>();
-    private final Set<PartitionId> writablePartitions = new HashSet<>();
+
     private final Set<TopicPartition> refusingPartitions = new HashSet<>();
     private final Set<Integer> awaitedBrokerIds = new TreeSet<>();
 
@@ -37,8 +34,10 @@ final class HealthQuery {
 
     HealthReport fetchReport(Duration timeout) {
         ControllerHealth controllers = ControllerHealth.fetchHealth(view, timeout);
+        List<Topic> topics = view.fetchAllTopics();
+        WritablePartitions writable = new WritablePartitions(view, topics);
         for (BrokerState broker : view.getBrokers()) {
-            if (broker.live() && (controllers.activeId() != null || fetchWritablePartitions(broker))) {
+            if (broker.live() && (controllers.activeId() != null || writable.hasAnswered(broker.identity()))) {
                 liveBrokers.add(broker.identity());
             }
         }
@@ -46,8 +45,8 @@ final class HealthQuery {
                 liveBrokers.stream()
                         .map(broker -> createNode(broker.brokerId()))
                         .toList(),
-                view.fetchAllTopics().stream()
-                        .map(topic -> describeTopic(topic, controllers))
+                topics.stream()
+                        .map(topic -> describeTopic(topic, controllers, writable))
                         .toList());
         liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
         ClusterHealth cluster =
@@ -61,17 +60,7 @@ final class HealthQuery {
                 controllers);
     }
 
-    /** Returns whether the broker answered. */
-    private boolean fetchWritablePartitions(BrokerState broker) {
-        if (view.askBroker(broker.identity().brokerId(), new OperatorRequest.ListWritablePartitions())
-                instanceof OperatorResponse.WritablePartitions(List<PartitionId> partitionIds)) {
-            writablePartitions.addAll(partitionIds);
-            return true;
-        }
-        return false;
-    }
-
-    private TopicDescription describeTopic(Topic topic, ControllerHealth controllers) {
+    private TopicDescription describeTopic(Topic topic, ControllerHealth controllers, WritablePartitions writable) {
         List<TopicPartitionInfo> partitions = new ArrayList<>();
         for (PartitionState state : topic.partitions()) {
             int index = partitions.size();
@@ -79,9 +68,10 @@ final class HealthQuery {
                     .filter(liveBrokers::contains)
                     .map(member -> createNode(member.brokerId()))
                     .toList();
-            if (isr.size() < topic.config().getMinInSyncReplicas()
-                    || (controllers.activeId() == null
-                            && !writablePartitions.contains(new PartitionId(topic.id(), index)))) {
+            long appendingCount = isr.stream()
+                    .filter(node -> !controllers.diskFullBrokerIds().contains(node.id()))
+                    .count();
+            if (appendingCount < topic.config().getMinInSyncReplicas() || writable.isRefusing(topic, index)) {
                 refusingPartitions.add(new TopicPartition(topic.name(), index));
             }
             BrokerIncarnation leader = state.leader();

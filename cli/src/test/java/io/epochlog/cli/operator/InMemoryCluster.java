@@ -30,6 +30,8 @@ final class InMemoryCluster implements OperatorTransport {
 
     final Map<Integer, Log> logs = new TreeMap<>();
     final Set<Integer> unreachableBrokerIds = new HashSet<>();
+    List<Integer> diskFullBrokerIds = List.of();
+    boolean writable = true;
     Runnable checksumHook = () -> {};
     int checksumCount;
 
@@ -90,6 +92,10 @@ final class InMemoryCluster implements OperatorTransport {
                         3_000,
                         new LogPosition(log.history.getLast().epoch(), 3_000),
                         42)));
+            case OperatorRequest.DescribeControllers _ ->
+                new OperatorResponse.Controllers(100, List.of(100), List.of(), diskFullBrokerIds);
+            case OperatorRequest.ListWritablePartitions _ ->
+                new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.ChecksumRange range -> computeChecksum(log, range);
             default -> new OperatorResponse.Failure("unexpected request=" + request);
         };
