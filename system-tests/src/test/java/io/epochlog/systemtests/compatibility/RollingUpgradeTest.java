@@ -6,18 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.systemtests.compatibility.SelectedRelease.Release;
 import io.epochlog.systemtests.faults.ClusterControl;
 import io.epochlog.systemtests.faults.VerifiedLoad;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
+import io.epochlog.systemtests.fixture.TestProcess;
 import io.epochlog.systemtests.fixture.WireClient;
 import java.io.File;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
@@ -30,31 +34,58 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The upgrade procedure of docs/installation.md, from the real previous release and under verified load. */
+/** The upgrade procedure of docs/installation.md, from each real earlier release and under verified load. */
 @Tag("long")
 @Tag("timed")
-@EnabledIfEnvironmentVariable(named = SelectedRelease.HOME_VARIABLE, matches = ".+")
+@EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_1_VARIABLE, matches = ".+")
+@EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_2_VARIABLE, matches = ".+")
+@ParameterizedClass(name = "previousFeatureVersion={0}")
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
 class RollingUpgradeTest {
     private static final List<Integer> NODE_IDS = List.of(1000, 1001, 1002, 0, 1, 2);
     private static final String BULK_TOPIC = "bulk";
     private static final TopicPartition SKIPPED = new TopicPartition("skipped", 0);
 
-    private final SelectedRelease program = new SelectedRelease();
+    private final int previousFeatureVersion;
+    private final SelectedRelease program;
 
     @RegisterExtension
-    final ClusterFixture fixture = new ClusterFixture(
-            ClusterSpec.DEFAULTS.withSettings(Map.of("storage.checkpoint.interval.bytes", "1048576")), program);
+    final ClusterFixture fixture;
 
-    private final ClusterControl control = new ClusterControl(fixture);
+    private final ClusterControl control;
     private final List<LogRecord> bulkRecords = new ArrayList<>();
     private LocalCluster cluster;
+
+    RollingUpgradeTest(int previousFeatureVersion) {
+        this.previousFeatureVersion = previousFeatureVersion;
+        program = new SelectedRelease(previousFeatureVersion);
+        fixture = new ClusterFixture(
+                ClusterSpec.DEFAULTS.withSettings(Map.of("storage.checkpoint.interval.bytes", "1048576")), program);
+        control = new ClusterControl(fixture);
+    }
 
     @BeforeEach
     void writeFilesOfPreviousRelease() throws Exception {
         cluster = fixture.getCluster();
         fixture.getClients().createTopic(BULK_TOPIC, 3);
         appendAndReadBulkRecords();
+    }
+
+    @Test
+    void archiveDoesNotUnpackOverThePreviousRelease() {
+        assertThat(new TestProcess(
+                                program.getPreviousHome()
+                                        .resolve("bin/epochlog")
+                                        .toString(),
+                                "--version")
+                        .run()
+                        .assertSuccess()
+                        .output())
+                .startsWith("epochlog 0.")
+                .doesNotContain(System.getProperty("epochlog.version"));
     }
 
     @Test
@@ -75,12 +106,14 @@ class RollingUpgradeTest {
             control.runCommand("cluster", "finalize-upgrade").assertFailure("[2]");
             restartNodes(load, Release.CURRENT, List.of(2));
 
-            control.runCommand(
-                            "cluster",
-                            "add-controllers",
-                            "--data-directory",
-                            cluster.getDirectory().root().toString())
-                    .assertFailure("finalize-upgrade");
+            if (previousFeatureVersion == FeatureVersion.V1) {
+                control.runCommand(
+                                "cluster",
+                                "add-controllers",
+                                "--data-directory",
+                                cluster.getDirectory().root().toString())
+                        .assertFailure("finalize-upgrade");
+            }
             load.assertFailover(
                     "finalize-upgrade",
                     () -> control.runCommand("cluster", "finalize-upgrade").assertSuccess());
@@ -97,7 +130,8 @@ class RollingUpgradeTest {
                 program.selectRelease(Release.PREVIOUS);
                 assertThatThrownBy(() -> restartNode(1000))
                         .hasMessageContainingAll(
-                                "controller 1000 exited during its start", "raft/log has formatVersion=2");
+                                "controller 1000 exited during its start",
+                                "raft/log has formatVersion=" + FeatureVersion.LATEST);
                 program.selectRelease(Release.CURRENT);
                 restartNode(1000);
             });
@@ -125,14 +159,16 @@ class RollingUpgradeTest {
         appendAndReadBulkRecords();
         String prefix = new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()).toString();
         for (NodeSpec broker : cluster.getBrokers()) {
-            File logDirectory = cluster.getDirectory()
-                    .getDataDirectory(broker.id())
-                    .resolve("logs")
-                    .toFile();
+            Path logDirectory =
+                    cluster.getDirectory().getDataDirectory(broker.id()).resolve("logs");
             ClusterControl.waitUntil(
                     broker + " has a producer snapshot",
-                    () -> logDirectory.list((_, name) -> name.startsWith(prefix) && name.endsWith(".producers")).length
-                            > 0);
+                    () -> Stream.of(logDirectory, logDirectory.resolve(prefix + "-0"))
+                            .map(Path::toFile)
+                            .filter(File::isDirectory)
+                            .flatMap(directory -> Stream.of(directory.listFiles()))
+                            .map(File::getPath)
+                            .anyMatch(path -> path.contains(prefix) && path.endsWith(".producers")));
         }
     }
 

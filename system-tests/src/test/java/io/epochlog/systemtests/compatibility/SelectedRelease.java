@@ -5,20 +5,33 @@ import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.EpochlogProgram;
 import io.epochlog.launcher.NodeProgram;
 import io.epochlog.launcher.NodeSpec;
+import io.epochlog.runtime.FeatureVersion;
 import java.nio.file.Path;
 import java.util.List;
 
 /** Starts nodes from the previous release or from this build, as the link /opt/epochlog selects on a real machine. */
 final class SelectedRelease implements NodeProgram {
-    /** Names the unpacked distribution of the previous release, which .ci/run builds. */
-    static final String HOME_VARIABLE = "EPOCHLOG_TEST_PREVIOUS_RELEASE";
+    /** These name the unpacked distributions with feature versions 1 and 2, which .ci/run builds. */
+    static final String VERSION_1_VARIABLE = "EPOCHLOG_TEST_PREVIOUS_RELEASE";
+
+    static final String VERSION_2_VARIABLE = "EPOCHLOG_TEST_VERSION_2_RELEASE";
 
     enum Release {
         PREVIOUS,
         CURRENT
     }
 
+    private final Path home;
     private Release release = Release.PREVIOUS;
+
+    SelectedRelease(int previousFeatureVersion) {
+        home = Path.of(
+                System.getenv(previousFeatureVersion == FeatureVersion.V1 ? VERSION_1_VARIABLE : VERSION_2_VARIABLE));
+    }
+
+    Path getPreviousHome() {
+        return home;
+    }
 
     /** Applies to the nodes that start after this call. */
     void selectRelease(Release newRelease) {
@@ -30,7 +43,7 @@ final class SelectedRelease implements NodeProgram {
         if (release == Release.CURRENT) {
             return new EpochlogProgram().prepareNode(directory, spec, node);
         }
-        Path home = Path.of(System.getenv(HOME_VARIABLE));
+
         return List.of(
                 "@" + home.resolve("config/" + node.role().getName() + ".jvm-options"),
                 "-cp",
