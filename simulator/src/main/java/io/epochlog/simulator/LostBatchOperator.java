@@ -3,6 +3,7 @@ package io.epochlog.simulator;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
@@ -22,7 +23,10 @@ record LostBatchOperator(SimulatedCluster cluster, ReplicaChecker checker, Parti
         cluster.getSimulation().scheduleMs(CHECK_INTERVAL_MS, () -> {
             scheduleCheck();
             PartitionState state = cluster.getImage().findPartition(partitionId);
-            if (state == null || state.leader() == null) {
+            // From feature version 3, the repair deletes such a batch by itself.
+            if (state == null
+                    || state.leader() == null
+                    || cluster.getImage().getFeatureVersion() >= FeatureVersion.V3) {
                 return;
             }
             SimulatedBroker leader = cluster.findBroker(state.leader().brokerId());

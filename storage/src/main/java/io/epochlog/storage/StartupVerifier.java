@@ -1,18 +1,23 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest files, and at
- * most one full check: if that fails, or on request. Confined to the state thread.
+ * most one full check: if that fails, if the directory is a {@link CopyMarker copy}, or on request.
+ * Confined to the state thread.
  */
 final class StartupVerifier {
+    private static final Logger LOG = LoggerFactory.getLogger(StartupVerifier.class);
     private static final int MAX_NEWEST_FILE_CHECK_COUNT = 16;
     private static final int MAX_FULL_CHECK_COUNT = 2;
 
@@ -22,7 +27,9 @@ final class StartupVerifier {
     private final CheckQueue newestFileChecks = new CheckQueue(MAX_NEWEST_FILE_CHECK_COUNT, this::checkNewestFiles);
     private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT, this::checkAllFiles);
 
+    private final boolean copied;
     private boolean started;
+    private boolean markerRenewed;
 
     private static final class Progress {
         int pendingCheckCount;
@@ -32,15 +39,23 @@ final class StartupVerifier {
         Runnable callback;
     }
 
-    StartupVerifier(StoreContext context, StoreJournal journal) {
+    StartupVerifier(StoreContext context, StoreJournal journal) throws IOException {
         this.context = context;
         this.journal = journal;
+        copied = !CopyMarker.listCopiedMarkers(context.disk()).isEmpty();
+        if (copied) {
+            LOG.warn("The data directory is a copy; each replica is read in full before it joins its ISR");
+        }
         for (LogState log : journal.getState().getLogs()) {
             // Without range repair, StoreLoader has checked the files, none of which is preallocated.
             if (journal.isRangeRepairEnabled() && log.getStoredLog().hasProducerState()) {
                 Progress progress = new Progress();
                 progressByPartition.put(log.getPartitionId(), progress);
-                newestFileChecks.addCheck(log, progress);
+                if (copied) {
+                    requestFullCheck(log);
+                } else {
+                    newestFileChecks.addCheck(log, progress);
+                }
             }
         }
     }
@@ -49,6 +64,11 @@ final class StartupVerifier {
         started = true;
         newestFileChecks.startDueChecks();
         fullChecks.startDueChecks();
+        // The marker of a copy stays until all checks are complete, so that a restart repeats them.
+        if (!markerRenewed && !(copied && fullChecks.runningCount > 0)) {
+            markerRenewed = true;
+            context.threads().getMaintenanceThread().execute(this::renewMarker);
+        }
     }
 
     void requestFullCheck(LogState log) {
@@ -68,6 +88,14 @@ final class StartupVerifier {
         } else {
             progress.callback = callback;
             startDueChecks();
+        }
+    }
+
+    private void renewMarker() {
+        try {
+            CopyMarker.renewMarker(context.disk());
+        } catch (IOException e) {
+            LOG.warn("Cannot create the copy marker; the next start retries: {}", e.toString());
         }
     }
 
@@ -104,7 +132,7 @@ final class StartupVerifier {
 
         private void completeCheck(Progress progress) {
             runningCount--;
-            startDueChecks();
+            StartupVerifier.this.startDueChecks();
             Runnable callback = progress.callback;
             if (--progress.pendingCheckCount == 0 && callback != null) {
                 progress.callback = null;

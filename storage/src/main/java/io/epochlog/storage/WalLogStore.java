@@ -35,7 +35,7 @@ public final class WalLogStore implements LogStore {
     private final DirectoryMonitor directoryMonitor;
     private DirectoryIdentity identity;
 
-    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal) {
+    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal) throws IOException {
         this.context = context;
         this.identity = identity;
         this.journal = journal;

@@ -38,6 +38,7 @@ public final class SimulatedDisk implements Disk {
     private boolean failsNextSync;
     private int processGeneration;
     private int openFileCount;
+    private int restoreCount;
 
     public SimulatedDisk(long seed) {
         random = new SplittableRandom(seed);
@@ -117,6 +118,7 @@ public final class SimulatedDisk implements Disk {
     public void restoreSnapshot(Snapshot snapshot) {
         syncedDataLost = true;
         tree.replaceEntries(snapshot.tree.getEntries());
+        restoreCount++;
         readFaults.clearUnreadableRanges();
         handleContentReplaced();
     }
@@ -227,6 +229,12 @@ public final class SimulatedDisk implements Disk {
     @Override
     public boolean exists(String path) {
         return path.isEmpty() || tree.getEntries().containsKey(path);
+    }
+
+    /** A logical time, which only {@link #restoreSnapshot} advances. */
+    @Override
+    public long getCreationTimeMs(String path) {
+        return restoreCount;
     }
 
     @Override

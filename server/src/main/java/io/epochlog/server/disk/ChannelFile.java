@@ -11,11 +11,13 @@ final class ChannelFile implements DiskFile {
     /** The JDK copies a heap buffer through a direct buffer of equal size, which it then caches for the thread's life. */
     private static final int MAX_HEAP_TRANSFER_BYTES = 512 * 1024;
 
+    private final ReadRetrier retrier;
     private final Path path;
     private final FileChannel channel;
     private final int alignmentBytes;
 
-    ChannelFile(Path path, FileChannel channel, int alignmentBytes) {
+    ChannelFile(ReadRetrier retrier, Path path, FileChannel channel, int alignmentBytes) {
+        this.retrier = retrier;
         this.path = path;
         this.channel = channel;
         this.alignmentBytes = alignmentBytes;
@@ -26,7 +28,8 @@ final class ChannelFile implements DiskFile {
         int totalBytes = 0;
         // With direct I/O, only the end of the file yields an unaligned count, and reading on from there is an error.
         while (target.hasRemaining() && totalBytes % alignmentBytes == 0) {
-            int byteCount = channel.read(sliceTransfer(target), position + totalBytes);
+            long filePosition = position + totalBytes;
+            int byteCount = retrier.runWithRetries(() -> channel.read(sliceTransfer(target), filePosition));
             if (byteCount < 0) {
                 break;
             }

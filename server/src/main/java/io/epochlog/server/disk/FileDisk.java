@@ -38,6 +38,7 @@ public final class FileDisk implements Disk, Closeable {
     private final FileStore fileStore;
     private final long blockSize;
     private final FileChannel lockChannel;
+    private final ReadRetrier retrier = new ReadRetrier();
 
     private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel) throws IOException {
         blockSize = fileStore.getBlockSize();
@@ -65,24 +66,25 @@ public final class FileDisk implements Disk, Closeable {
 
     /** Opens one existing file, without the lock of its directory. */
     public static DiskFile openReadOnly(Path file) throws IOException {
-        return new ChannelFile(file, FileChannel.open(file, StandardOpenOption.READ), 1);
+        return new ChannelFile(new ReadRetrier(), file, FileChannel.open(file, StandardOpenOption.READ), 1);
     }
 
     @Override
     public DiskFile open(String path) throws IOException {
-        return new ChannelFile(resolvePath(path), openChannel(resolvePath(path)), 1);
+        return new ChannelFile(retrier, resolvePath(path), openChannel(resolvePath(path)), 1);
     }
 
     @Override
     public DiskFile openDirect(String path) throws IOException {
         checkBlockSize();
-        return new ChannelFile(resolvePath(path), openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
+        return new ChannelFile(retrier, resolvePath(path), openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
     }
 
     @Override
     public DiskFile openExistingDirect(String path) throws IOException {
         checkBlockSize();
         return new ChannelFile(
+                retrier,
                 resolvePath(path),
                 FileChannel.open(resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE, DIRECT),
                 BLOCK_SIZE);
@@ -90,12 +92,17 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public DiskFile openForReading(String path, boolean direct) throws IOException {
+        Path file = resolvePath(path);
         if (!direct) {
-            return openReadOnly(resolvePath(path));
+            return new ChannelFile(
+                    retrier, file, retrier.runWithRetries(() -> FileChannel.open(file, StandardOpenOption.READ)), 1);
         }
         checkBlockSize();
         return new ChannelFile(
-                resolvePath(path), FileChannel.open(resolvePath(path), StandardOpenOption.READ, DIRECT), BLOCK_SIZE);
+                retrier,
+                file,
+                retrier.runWithRetries(() -> FileChannel.open(file, StandardOpenOption.READ, DIRECT)),
+                BLOCK_SIZE);
     }
 
     @Override
@@ -116,6 +123,13 @@ public final class FileDisk implements Disk, Closeable {
         } catch (NoSuchFileException _) {
             return false;
         }
+    }
+
+    @Override
+    public long getCreationTimeMs(String path) throws IOException {
+        return Files.readAttributes(resolvePath(path), BasicFileAttributes.class)
+                .creationTime()
+                .toMillis();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -28,6 +29,24 @@ class FileDiskTest {
                     .hasMessageContaining("is in use by another process");
         }
         FileDisk.lockDirectory(dataDirectory).close();
+    }
+
+    @Test
+    void openingAnExistingFileNeverCreatesIt() throws IOException {
+        try (FileDisk disk = FileDisk.lockDirectory(directory)) {
+            assertThatThrownBy(() -> disk.openExistingDirect("file")).isInstanceOf(NoSuchFileException.class);
+            assertThat(disk.exists("file")).isFalse();
+        }
+    }
+
+    @Test
+    void failedWriteNamesThePath() throws IOException {
+        try (FileDisk disk = FileDisk.lockDirectory(directory)) {
+            DiskFile file = disk.open("file");
+            file.close();
+            assertThatThrownBy(() -> file.write(ByteBuffer.allocate(1), 0))
+                    .hasMessageContaining(directory.resolve("file").toString());
+        }
     }
 
     @Test

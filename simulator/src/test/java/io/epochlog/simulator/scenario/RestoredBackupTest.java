@@ -34,7 +34,7 @@ final class RestoredBackupTest {
             Map.of());
     private final SimulatedDisk disk = scenario.getNode(B).getDisk();
 
-    /** The WAL is current, so the controller does not take the disk for an old one. */
+    /** The WAL is current and the backup has no copy marker, so only the newest files show the restore. */
     @ParameterizedTest
     @ValueSource(strings = {"logs/.*", ".*\\.segment", ".*\\.extent"})
     void filesThatAreOlderThanTheManifestAreRepairedBeforeTheReplicaJoins(String olderPathPattern) {
@@ -45,11 +45,24 @@ final class RestoredBackupTest {
         assertThat(disk.listFiles("logs/")).anyMatch(path -> path.matches(olderPathPattern));
         scenario.getNode(B).kill();
         disk.restoreSnapshot(disk.captureSnapshot().replaceFiles(earlier, path -> path.matches(olderPathPattern)));
+        disk.listFiles("wal/created-").forEach(disk::deleteTree);
 
         assertReplicaIsCompleteWhenItJoins();
     }
 
     /** A copy that overtakes the broker's writes to preallocated blocks has zeros between intact chunks. */
+    @Test
+    void holeInsideASegmentOfACopyIsRepairedBeforeTheReplicaJoins() throws IOException {
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        disk.restoreSnapshot(disk.captureSnapshot());
+        eraseSecondChunk(disk);
+
+        assertReplicaIsCompleteWhenItJoins();
+    }
+
+    /** The backup is from an earlier release, so only the controller can tell that it was restored. */
     @Test
     void holeInsideASegmentOfAnOldDiskIsRepairedBeforeTheReplicaJoins() throws IOException {
         commitBatches(50);
@@ -59,6 +72,7 @@ final class RestoredBackupTest {
         scenario.runForMs(1_000);
         scenario.getNode(B).kill();
         disk.restoreSnapshot(backup);
+        disk.listFiles("wal/created-").forEach(disk::deleteTree);
         eraseSecondChunk(disk);
 
         assertReplicaIsCompleteWhenItJoins();

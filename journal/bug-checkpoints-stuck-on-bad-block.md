@@ -1,0 +1,14 @@
+# One bad block or inode stopped all checkpoints
+
+An independent tester (a model) showed this on real processes (F21). An unreadable block at the end of an index or a manifest
+copy, or a bad segment inode, made a checkpoint retry forever. The log named no path.
+
+**Cause.** A failed write was repeated unchanged, and a checkpoint needs all logs.
+
+**Fix.** After a media error, an index is deleted, a segment is ended, and the manifest gets a snapshot. Write errors name their
+path, and become errors in the log after 25 s. A repair that waits 30 s for its checkpoint fails the broker. Failing it for any
+stuck checkpoint was rejected, because that turns a delay into a read outage.
+
+**Test.** `DamagedFileTest`.
+
+**Cost.** None.

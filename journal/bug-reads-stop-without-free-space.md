@@ -1,0 +1,12 @@
+# Reads stopped when no space was left
+
+An independent tester (a model) showed this on real processes (F23, and the disk check of N1). When another program filled all
+disks, the controller failed every broker. A full disk of an idle broker was not noticed at all.
+
+**Cause.** A WAL write that failed for lack of space counted as a stall, and free space was measured only after successful writes.
+
+**Fix.** Free space is measured every 500 ms. On a full disk, only a WAL thread that hangs counts as a stall.
+
+**Test.** `LostFileTest.brokersWhoseWalHasNoSpaceKeepServingReads`, `idleBrokerNoticesThatItsDiskIsFull`.
+
+**Cost.** One `statvfs` every 500 ms.

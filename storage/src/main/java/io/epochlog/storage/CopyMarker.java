@@ -1,0 +1,47 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.disk.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Recognizes a directory that was copied file by file. The marker is an empty file that is named after its own creation
+ * time, which no copy keeps. It is in the WAL directory, where earlier releases ignore it. Every method blocks.
+ */
+final class CopyMarker {
+    private static final String PATH_PREFIX = DataDirectory.WAL + "/created-";
+
+    private CopyMarker() {}
+
+    /** Returns the markers that are copies. */
+    static List<String> listCopiedMarkers(Disk disk) throws IOException {
+        List<String> copiedPaths = new ArrayList<>();
+        for (String path : listMarkers(disk)) {
+            if (!path.equals(PATH_PREFIX + disk.getCreationTimeMs(path))) {
+                copiedPaths.add(path);
+            }
+        }
+        return copiedPaths;
+    }
+
+    /** Leaves only a marker that is no copy. */
+    static void renewMarker(Disk disk) throws IOException {
+        for (String path : listCopiedMarkers(disk)) {
+            disk.delete(path);
+        }
+        if (listMarkers(disk).isEmpty()) {
+            String temporaryPath = DataDirectory.WAL + "/created" + DataDirectory.TEMPORARY_SUFFIX;
+            disk.open(temporaryPath).close();
+            disk.rename(temporaryPath, PATH_PREFIX + disk.getCreationTimeMs(temporaryPath));
+            FileIo.syncDirectory(disk, DataDirectory.WAL);
+        }
+    }
+
+    private static List<String> listMarkers(Disk disk) throws IOException {
+        return disk.listDirectory(DataDirectory.WAL).stream()
+                .map(name -> DataDirectory.WAL + "/" + name)
+                .filter(path -> path.startsWith(PATH_PREFIX))
+                .toList();
+    }
+}
