@@ -168,7 +168,7 @@ public final class KafkaApi {
 
     private void registerAdminApis() {
         apis.registerDecoder(ApiKeys.API_VERSIONS, StartMode.SERIAL, new ApiVersionsHandler(context, apis));
-        MetadataHandler metadata = new MetadataHandler(context);
+        MetadataHandler metadata = new MetadataHandler(context, sessions);
         apis.registerHandler(ApiKeys.METADATA, StartMode.SERIAL, MetadataRequestData::new, metadata::handleMetadata);
         apis.registerHandler(
                 ApiKeys.DESCRIBE_CLUSTER,

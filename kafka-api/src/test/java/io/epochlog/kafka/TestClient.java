@@ -49,6 +49,7 @@ public final class TestClient implements ClientConnection {
     public Predicate<Runnable> transportBehind = _ -> false;
 
     public boolean transportCongested;
+    public boolean outputStalled;
     public int inPlaceCount;
     public boolean closed;
     public boolean readingPaused;
@@ -187,6 +188,13 @@ public final class TestClient implements ClientConnection {
     @Override
     public boolean deferIfTransportIsBehind(Runnable retryTask) {
         return transportBehind.test(retryTask);
+    }
+
+    @Override
+    public void closeIfOutputStalled() {
+        if (outputStalled) {
+            close();
+        }
     }
 
     @Override

@@ -23,6 +23,10 @@ final class ColdReader {
 
     private final MemoryAccount account;
     private final Iterator<FetchCursor> cursors;
+
+    /** Keeps its batch also if a later cursor's read completes first and fills the response. */
+    private final FetchCursor firstCursor;
+
     private final int maxBytes;
     private final int reservedBytes;
     private final Runnable onCompletion;
@@ -40,6 +44,7 @@ final class ColdReader {
     ColdReader(MemoryAccount account, List<FetchCursor> cursors, int responseBytes, Runnable onCompletion) {
         this.account = account;
         this.cursors = cursors.iterator();
+        firstCursor = cursors.getFirst();
         this.onCompletion = onCompletion;
         long shareBytes = Math.max(MIN_SHARE_BYTES, account.getLimitBytes() / (account.getReservationCount() + 2));
         maxBytes = (int) Math.min(responseBytes, shareBytes);
@@ -95,7 +100,7 @@ final class ColdReader {
             if (!batches.hasRemaining()) {
                 // Retention overtook the read, or the data is damaged. The consumer's retry finds out which.
                 cursor.setError(Errors.KAFKA_STORAGE_ERROR);
-            } else if (heldBytes == 0 || heldBytes + batches.remaining() <= maxBytes) {
+            } else if (heldBytes == 0 || cursor.equals(firstCursor) || heldBytes + batches.remaining() <= maxBytes) {
                 heldBytes += batches.remaining();
                 cursor.holdRecords(batches);
             } else {

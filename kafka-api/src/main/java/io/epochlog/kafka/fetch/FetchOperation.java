@@ -35,6 +35,7 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
     private final FetchSession session;
     private final LongPoll longPoll;
     private final RecordSelector selector;
+    private final ResponseReservation reservation;
     private final CompletionBarrier positionChecks = new CompletionBarrier(this::startWait);
     private final Runnable wakeUpTask;
     private final Runnable responseBuilder = this::buildResponse;
@@ -53,7 +54,11 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
         session = new FetchSession(context, this);
         longPoll = new LongPoll(context, enqueueTask);
         selector = new RecordSelector(context.budget().diskReads(), enqueueTask);
-        wakeUpTask = longPoll::endWait;
+        reservation = new ResponseReservation(context, enqueueTask);
+        wakeUpTask = () -> {
+            longPoll.endWait();
+            reservation.endWait();
+        };
     }
 
     void startRequest(Exchange newExchange, FetchRequestReader request) {
@@ -83,7 +88,7 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
     @Override
     public void handleInterruption(FetchCursor cursor) {
         session.markPending(cursor);
-        longPoll.endWait();
+        wakeUpTask.run();
     }
 
     @Override
@@ -94,6 +99,7 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
     @Override
     public void handleClose() {
         longPoll.cancelWait();
+        reservation.releaseBytes();
         selector.releaseDiskReads();
         session.closeSession();
     }
@@ -136,7 +142,9 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
                 session.getPendingCursors(),
                 minBytes,
                 nowMs,
-                connection.isLongPollBlockingRequests() ? 0 : Math.min(maxWaitMs, waitLimitMs));
+                connection.isLongPollBlockingRequests() || session.isFarOverBudget()
+                        ? 0
+                        : Math.min(maxWaitMs, waitLimitMs));
     }
 
     private void enqueueResponse() {
@@ -148,16 +156,38 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
             refuseSession(Errors.FETCH_SESSION_ID_NOT_FOUND);
             return;
         }
+        List<FetchCursor> cursors = session.getPendingCursors();
+        long grantedBytes = reservation.getGrantedBytes();
         long recordBytes = selector.selectRecords(
-                session.getPendingCursors(), context.budget().limitFetchBytes(maxBytes));
-        if (recordBytes != RecordSelector.READING) {
-            responseMs = context.getLoop().getMonotonicMs();
-            longPoll.recordResponse(recordBytes);
-            handler.sendResponse(takeExchange(), session, recordBytes);
+                cursors,
+                grantedBytes > 0
+                        ? (int) Math.min(grantedBytes, maxBytes)
+                        : context.budget().limitFetchBytes(maxBytes));
+        if (recordBytes == RecordSelector.READING) {
+            return;
         }
+        if (grantedBytes == 0 && context.budget().mustReserveResponse(recordBytes)) {
+            selector.discardSelection(cursors);
+            if (!reservation.hasWaited() && !isResponseUrgent()) {
+                reservation.startWait(recordBytes);
+                return;
+            }
+            recordBytes = 0;
+        }
+        responseMs = context.getLoop().getMonotonicMs();
+        longPoll.recordResponse(recordBytes);
+        reservation.releaseBytes();
+        handler.sendResponse(takeExchange(), session, recordBytes);
+    }
+
+    /** Returns whether the client has to learn of an error, or waits for the answer to another request. */
+    private boolean isResponseUrgent() {
+        return connection.isLongPollBlockingRequests()
+                || session.getPendingCursors().stream().anyMatch(cursor -> cursor.findServingLeader() == null);
     }
 
     private void refuseSession(Errors error) {
+        reservation.releaseBytes();
         selector.releaseDiskReads();
         session.closeSession();
         takeExchange().sendResponse(new FetchResponseData().setErrorCode(error.code()));

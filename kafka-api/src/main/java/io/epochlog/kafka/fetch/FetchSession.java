@@ -4,6 +4,7 @@ import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.metadata.SecurityImage;
+import io.epochlog.runtime.MemoryAccount;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,9 @@ final class FetchSession {
 
     /** Clients repeat the order of their partitions, so a cursor is usually among the next few. */
     private static final int MAX_SCANNED_CURSORS = 8;
+
+    /** Waiting requests keep their cursors, up to this multiple of the budget. */
+    private static final int MAX_BUDGET_MULTIPLE = 4;
 
     private final BrokerContext context;
     private final FetchCursor.Listener listener;
@@ -104,6 +108,13 @@ final class FetchSession {
             cursor.pending = true;
             pendingCursors.add(cursor);
         }
+    }
+
+    /** Returns whether the request must not wait, so that {@link #completeRequest} frees its cursors. */
+    boolean isFarOverBudget() {
+        MemoryAccount account = context.budget().cursors();
+        return sizeBytes > SMALL_SESSION_BYTES
+                && account.getUsedBytes() > MAX_BUDGET_MULTIPLE * account.getLimitBytes();
     }
 
     /** Called once the results are complete. Ends the session if it is too large to outlive the request. */

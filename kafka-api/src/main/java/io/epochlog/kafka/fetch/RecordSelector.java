@@ -17,6 +17,7 @@ final class RecordSelector {
     private final MemoryAccount diskReads;
     private final Runnable onReadCompletion;
     private @Nullable FetchCursor resumeCursor;
+    private @Nullable FetchCursor previousResumeCursor;
     private @Nullable ColdReader coldReader;
 
     RecordSelector(MemoryAccount diskReads, Runnable onReadCompletion) {
@@ -29,18 +30,21 @@ final class RecordSelector {
      * After {@link #READING}, the caller repeats the call once {@code onReadCompletion} has run.
      */
     long selectRecords(List<FetchCursor> cursors, int maxBytes) {
-        long totalBytes = coldReader == null
-                ? 0
-                : cursors.stream().mapToLong(FetchCursor::getRecordBytes).sum();
+        long totalBytes = 0;
         int startIndex = resumeCursor == null ? 0 : Math.max(0, cursors.indexOf(resumeCursor));
         FetchCursor firstOmitted = null;
         for (int count = 0; count < cursors.size(); count++) {
             FetchCursor cursor = getWrapped(cursors, startIndex + count);
+            int freeBytes = (int) Math.max(0, maxBytes - totalBytes);
+            if (totalBytes > 0 && cursor.getRecordBytes() > freeBytes) {
+                // Records from the disk must not displace those of an earlier cursor.
+                cursor.clearRecords();
+            }
+            totalBytes += cursor.getRecordBytes();
             PartitionLog log = cursor.getRecordBytes() > 0 ? null : cursor.findReadableLog();
             if (log == null) {
                 continue;
             }
-            int freeBytes = (int) Math.max(0, maxBytes - totalBytes);
             int sizeBytes = log.measureCached(
                     cursor.getOffset(), log.getHighWatermark(), Math.min(cursor.getMaxBytes(), freeBytes));
             if (sizeBytes < 0 && coldReader == null && freeBytes > maxBytes / 2) {
@@ -54,9 +58,16 @@ final class RecordSelector {
                 firstOmitted = cursor;
             }
         }
+        previousResumeCursor = resumeCursor;
         resumeCursor = firstOmitted;
         releaseDiskReads();
         return totalBytes;
+    }
+
+    /** Undoes the selection that has just completed. */
+    void discardSelection(List<FetchCursor> cursors) {
+        cursors.forEach(FetchCursor::clearRecords);
+        resumeCursor = previousResumeCursor;
     }
 
     void releaseDiskReads() {

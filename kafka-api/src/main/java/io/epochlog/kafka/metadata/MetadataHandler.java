@@ -5,6 +5,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.kafka.session.Session;
+import io.epochlog.kafka.session.SessionRegistry;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +47,25 @@ public final class MetadataHandler {
                     MetadataRequestTopic::topicId)
             .thenComparing(MetadataRequestTopic::name, Comparator.nullsFirst(Comparator.naturalOrder()));
 
+    /**
+     * After repeated leader changes librdkafka sends a request for each partition, all on one connection, and its lookups wait
+     * behind thousands. A connection that has this many waiting requests for {@link #MAX_BACKLOG_MS} is closed.
+     */
+    private static final int MIN_BACKLOG_REQUESTS = 16;
+
+    private static final long MAX_BACKLOG_MS = 1_000;
+
     private final BrokerContext context;
+    private final BrokerListing brokerListing;
     private final TopicMetadataCache cache = new TopicMetadataCache();
     private final MetadataThrottle throttle;
     private final Metrics.Counter responseCounter;
     private final Metrics.Counter byteCounter;
     private final Metrics.Counter refusalCounter;
 
-    public MetadataHandler(BrokerContext context) {
+    public MetadataHandler(BrokerContext context, SessionRegistry sessions) {
         this.context = context;
+        brokerListing = new BrokerListing(context.getLoop(), sessions);
         throttle = new MetadataThrottle(context.getLoop());
         Metrics metrics = context.runtime().metrics();
         responseCounter = metrics.createCounter("kafka_metadata_responses_total", "Metadata responses.");
@@ -61,6 +73,7 @@ public final class MetadataHandler {
         refusalCounter = metrics.createCounter(
                 "kafka_metadata_refusals_total", "Connections closed because of a backlog of Metadata requests.");
         context.controller().addMetadataListener(cache::handleMetadataUpdate);
+        context.controller().addMetadataListener(brokerListing::handleMetadataUpdate);
     }
 
     /**
@@ -68,7 +81,8 @@ public final class MetadataHandler {
      * that broker would make it back off exponentially, so the request waits for them.
      */
     public void handleMetadata(Exchange exchange, MetadataRequestData request) {
-        if (request.topics() != null) {
+        if (request.topics() != null && !request.topics().isEmpty()) {
+            exchange.getSession().getMetadataHistory().recordNamedTopic();
             Set<MetadataRequestTopic> distinctTopics = new TreeSet<>(TOPIC_ORDER);
             request.topics().removeIf(topic -> !distinctTopics.add(topic));
         }
@@ -118,25 +132,18 @@ public final class MetadataHandler {
         exchange.sendResponse(response);
     }
 
-    /**
-     * Lists the live brokers, or all of them while none is live, as after a pause of the whole cluster. librdkafka forgets
-     * every broker that a response omits, and would have none left to ask.
-     */
     private MetadataResponseData describeBrokers(MetadataImage image, Session session) {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image, session));
-        boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
-        for (BrokerState broker : image.getBrokers()) {
-            if (broker.live() || noneLive) {
-                Endpoint endpoint = broker.profile().kafkaEndpoint();
-                response.brokers()
-                        .add(new MetadataResponseBroker()
-                                .setNodeId(broker.identity().brokerId())
-                                .setHost(endpoint.host())
-                                .setPort(endpoint.port())
-                                .setRack(KafkaIds.findRack(broker)));
-            }
+        for (BrokerState broker : brokerListing.listBrokers(image, session)) {
+            Endpoint endpoint = broker.profile().kafkaEndpoint();
+            response.brokers()
+                    .add(new MetadataResponseBroker()
+                            .setNodeId(broker.identity().brokerId())
+                            .setHost(endpoint.host())
+                            .setPort(endpoint.port())
+                            .setRack(KafkaIds.findRack(broker)));
         }
         return response;
     }
@@ -204,6 +211,15 @@ public final class MetadataHandler {
         public int sendResponse() {
             if (exchange.getSession().isClosed()) {
                 exchange.completeWithoutResponse();
+                return 0;
+            }
+            Session session = exchange.getSession();
+            if (session.getMetadataHistory()
+                            .updateBacklogMs(
+                                    session.countWaitingRequests(ApiKeys.METADATA) >= MIN_BACKLOG_REQUESTS,
+                                    context.getLoop().getMonotonicMs())
+                    > MAX_BACKLOG_MS) {
+                sendRefusal();
                 return 0;
             }
             sendTopics();

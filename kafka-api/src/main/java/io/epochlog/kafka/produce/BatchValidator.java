@@ -21,10 +21,14 @@ final class BatchValidator {
     private static final int COMPRESSION_MASK = 0x07;
     private static final int TRANSACTIONAL_FLAG = 0x10;
 
+    /** Opening a codec takes about as long as decoding this many bytes. */
+    private static final int CODEC_COST_BYTES = 1024;
+
     private final int maxDecompressedBytes;
     private final RecordCursor cursor;
     private final CRC32C crc = new CRC32C();
     private long requestDecompressedBytes;
+    private boolean limitExceeded;
 
     BatchValidator(int maxDecompressedBytes) {
         this.maxDecompressedBytes = maxDecompressedBytes;
@@ -34,6 +38,12 @@ final class BatchValidator {
     /** Starts a new request, whose batches share a bound on decompression work. */
     void beginRequest() {
         requestDecompressedBytes = 0;
+        limitExceeded = false;
+    }
+
+    /** Returns whether a batch of the request was refused because of {@code maxDecompressedBytes}. */
+    boolean isLimitExceeded() {
+        return limitExceeded;
     }
 
     /**
@@ -100,11 +110,13 @@ final class BatchValidator {
 
     private long validateRecords(ByteBuffer batch, int recordCount) throws InvalidBatchException {
         if (requestDecompressedBytes > maxDecompressedBytes && RecordCursor.isCompressed(batch)) {
+            limitExceeded = true;
             // The batch itself may be valid, so the error is one that clients retry unchanged.
             throw new InvalidBatchException(
                     Errors.REQUEST_TIMED_OUT,
                     "earlier batches of the request decompressed to more than maxBytes=" + maxDecompressedBytes);
         }
+        requestDecompressedBytes += RecordCursor.isCompressed(batch) ? CODEC_COST_BYTES : 0;
         try {
             cursor.openBatch(batch);
             try (cursor) {
@@ -113,6 +125,7 @@ final class BatchValidator {
                 requestDecompressedBytes += cursor.getDecompressedBytes();
             }
         } catch (RecordFormatException e) {
+            limitExceeded |= e.getReason() == RecordFormatException.Reason.TOO_LARGE;
             Errors error = switch (e.getReason()) {
                 case MALFORMED -> Errors.INVALID_RECORD;
                 case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;

@@ -25,11 +25,16 @@ public final class ProduceHandler implements InPlaceHandler {
             new ApiError(Errors.INVALID_RECORD, "transactions are not supported; remove transactional.id");
     private static final int MAX_IDLE_OPERATIONS = 2048;
 
+    /** A request that expands further is validated on a worker, because it would stall the other connections of its thread. */
+    private static final int MAX_INLINE_DECOMPRESSED_BYTES = 4 << 20;
+
     private final BrokerContext context;
     private final TopicCache topics;
     private final Metrics.Counter batchCounter;
     private final ProduceRequestReader stateReader = new ProduceRequestReader();
     private final BatchValidator stateValidator;
+    private final BatchValidator workerValidator;
+    private final ValidationQueue validationQueue;
     private final ProduceResponseWriter writer = new ProduceResponseWriter();
     private final ArrayDeque<ProduceOperation> idleOperations = new ArrayDeque<>();
 
@@ -39,7 +44,9 @@ public final class ProduceHandler implements InPlaceHandler {
     public ProduceHandler(BrokerContext context) {
         this.context = context;
         topics = new TopicCache(context);
-        stateValidator = new BatchValidator(context.settings().maxDecompressedBytes());
+        stateValidator = createInlineValidator();
+        validationQueue = new ValidationQueue(context);
+        workerValidator = new BatchValidator(context.settings().maxDecompressedBytes());
         batchCounter = context.runtime()
                 .metrics()
                 .createCounter("kafka_produce_batches_total", "Batches received from producers");
@@ -53,14 +60,19 @@ public final class ProduceHandler implements InPlaceHandler {
         reader.rewindTopics();
         BatchValidator validator = idleValidators.poll();
         if (validator == null) {
-            validator = new BatchValidator(context.settings().maxDecompressedBytes());
+            validator = createInlineValidator();
         }
         Map<Integer, ApiError> errorsByBatchIndex = validateBatches(reader, validator);
+        boolean limitExceeded = validator.isLimitExceeded();
         idleValidators.add(validator);
-        return exchange -> {
-            stateReader.openRequest(body, exchange.getVersion());
-            startOperation(exchange, errorsByBatchIndex);
-        };
+        if (!limitExceeded) {
+            return exchange -> startDecodedOperation(exchange, body, errorsByBatchIndex);
+        }
+        reader.rewindTopics();
+        return exchange -> validationQueue.submitValidation(exchange.getSession(), () -> {
+            Map<Integer, ApiError> errors = validateBatches(reader, workerValidator);
+            return () -> startDecodedOperation(exchange, body, errors);
+        });
     }
 
     @Override
@@ -76,6 +88,16 @@ public final class ProduceHandler implements InPlaceHandler {
     @Override
     public void startRequest(Exchange exchange) {
         startOperation(exchange, Map.of());
+    }
+
+    private BatchValidator createInlineValidator() {
+        return new BatchValidator(
+                Math.min(MAX_INLINE_DECOMPRESSED_BYTES, context.settings().maxDecompressedBytes()));
+    }
+
+    private void startDecodedOperation(Exchange exchange, ByteBuffer body, Map<Integer, ApiError> errorsByBatchIndex) {
+        stateReader.openRequest(body, exchange.getVersion());
+        startOperation(exchange, errorsByBatchIndex);
     }
 
     private void startOperation(Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex) {

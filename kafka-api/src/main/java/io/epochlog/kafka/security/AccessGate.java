@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -135,9 +136,12 @@ public final class AccessGate {
         rules.getRule(apiKey).checkRequest(request, check);
         ApiError error = check.findRequestError();
         if (error != null) {
-            ApiMessage response = AbstractRequest.parseRequest(apiKey, version, new ByteBufferAccessor(body))
-                    .request
-                    .getErrorResponse(0, error.error().exception(error.message()))
+            AbstractRequest denied =
+                    AbstractRequest.parseRequest(apiKey, version, new ByteBufferAccessor(body)).request;
+            if (denied.data() instanceof DescribeUserScramCredentialsRequestData describe && describe.users() == null) {
+                describe.setUsers(List.of()); // Kafka's error response iterates over them.
+            }
+            ApiMessage response = denied.getErrorResponse(0, error.error().exception(error.message()))
                     .data();
             return exchange -> exchange.sendResponse(response);
         }

@@ -138,9 +138,12 @@ final class TopicAccessRules {
         check.addResponseEdit(response -> response.topics()
                 .removeIf(topic -> !Objects.requireNonNullElse(topic.name(), "").isEmpty()
                         && !check.getPermissions().isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())));
-        if (request.topics() == null) {
+        if (request.topics() == null || request.topics().isEmpty()) {
             return;
         }
+        // In version 0, the handler takes a request whose topics were all denied for one that asks for all topics.
+        check.addResponseEdit(
+                response -> response.topics().removeIf(_ -> request.topics().isEmpty()));
         check.removeDenied(
                 request.topics(),
                 topic -> {

@@ -31,6 +31,9 @@ public interface ClientConnection {
         return false;
     }
 
+    /** Closes the connection if the client has taken no byte during the last few seconds of such calls. */
+    default void closeIfOutputStalled() {}
+
     /** Stops or resumes reading. Requests that were already read can still arrive. */
     void setReadingPaused(boolean paused);
 

@@ -105,6 +105,20 @@ public final class Exchange implements Runnable {
         return apiKey == OperatorProtocol.API_KEY;
     }
 
+    boolean hasApiKey(ApiKeys key) {
+        return apiKey == key.id;
+    }
+
+    /** Any answer to such a first request makes kafka-python use protocol versions that are not served, for good. */
+    boolean isVersionProbe() {
+        return version == 0
+                && clientId != null
+                && clientId.startsWith("kafka-python")
+                && (apiKey == ApiKeys.LIST_GROUPS.id
+                        || apiKey == ApiKeys.FIND_COORDINATOR.id
+                        || apiKey == ApiKeys.METADATA.id);
+    }
+
     boolean isProduce() {
         return apiKey == ApiKeys.PRODUCE.id;
     }

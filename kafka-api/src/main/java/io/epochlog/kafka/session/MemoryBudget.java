@@ -11,7 +11,7 @@ import io.epochlog.runtime.Metrics;
  * @param appends Produce requests in progress; over the limit, producers are paused
  * @param largeRequests large requests, from their length prefix to their commit; further ones wait in the kernel
  * @param diskReads disk reads, until their records are encoded; further ones wait
- * @param responses responses that the kernel has not taken; they shorten further Fetch responses
+ * @param responses responses that the kernel has not taken; they shorten further Fetch responses, and large batches wait
  * @param cursors fetch sessions; over the limit, large ones end with their request
  */
 public record MemoryBudget(
@@ -68,5 +68,12 @@ public record MemoryBudget(
     public int limitFetchBytes(int requestedBytes) {
         long shareBytes = Math.max(MIN_FETCH_BYTES, responses.getFreeBytes() / FREE_BYTES_PER_FETCH_BYTE);
         return responses.getUsedBytes() == 0 ? requestedBytes : (int) Math.min(requestedBytes, shareBytes);
+    }
+
+    /** Returns whether a Fetch response with {@code recordBytes} has to reserve them first. */
+    public boolean mustReserveResponse(long recordBytes) {
+        return recordBytes > MIN_FETCH_BYTES
+                && responses.getUsedBytes() > 0
+                && (recordBytes > responses.getFreeBytes() || responses.getReservationCount() > 0);
     }
 }

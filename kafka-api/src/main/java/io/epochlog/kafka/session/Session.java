@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,14 @@ public final class Session implements ClientSession {
     private final Authentication authentication;
     private final long initialImageIndex;
     private final ConsumerState consumerState = new ConsumerState();
+    private final MetadataHistory metadataHistory = new MetadataHistory();
 
     /** Requests that have started and are not answered. All of them precede {@code waitingExchanges}. */
     private final ArrayDeque<Exchange> startedExchanges = new ArrayDeque<>(5);
 
     private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>(1);
     private final AcknowledgementTimer acknowledgementTimer;
+    private final DiskReadQueue diskReads;
 
     /** The reservation of the next request, if that is large. */
     private MemoryAccount.@Nullable Reservation admission;
@@ -65,6 +68,8 @@ public final class Session implements ClientSession {
     private boolean javaClient;
     private boolean librdkafkaClient;
     private boolean readingPaused;
+    private boolean suspended;
+    private boolean requestReceived;
     private boolean queued;
     private boolean closed;
 
@@ -84,6 +89,7 @@ public final class Session implements ClientSession {
         this.connection = connection;
         authentication = new Authentication(connection);
         initialImageIndex = context.controller().getImageIndexForNewConnection();
+        diskReads = new DiskReadQueue(context.budget().diskReads());
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueResponses);
     }
 
@@ -176,6 +182,14 @@ public final class Session implements ClientSession {
         return connection.isTransportCongested();
     }
 
+    public DiskReadQueue getDiskReads() {
+        return diskReads;
+    }
+
+    public MetadataHistory getMetadataHistory() {
+        return metadataHistory;
+    }
+
     public ConsumerState getConsumerState() {
         return consumerState;
     }
@@ -224,8 +238,27 @@ public final class Session implements ClientSession {
         return context;
     }
 
+    /** Starts no further request until {@link #resumeRequests}. */
+    public void suspendRequests() {
+        suspended = true;
+    }
+
+    public void resumeRequests() {
+        suspended = false;
+        startWaitingExchanges();
+    }
+
+    /** Returns the number of requests of {@code apiKey} that have arrived and not started. */
+    public long countWaitingRequests(ApiKeys apiKey) {
+        return waitingExchanges.stream()
+                .filter(exchange -> exchange.hasApiKey(apiKey))
+                .count();
+    }
+
     public boolean canStart(StartMode startMode) {
-        return unsentBytes < MAX_UNSENT_BYTES && (startMode == StartMode.PIPELINED || startedExchanges.isEmpty());
+        return !suspended
+                && unsentBytes < MAX_UNSENT_BYTES
+                && (startMode == StartMode.PIPELINED || startedExchanges.isEmpty());
     }
 
     /** Starts the request that is open on the reader of {@code handler}. Requires {@link #canStart}. */
@@ -244,6 +277,20 @@ public final class Session implements ClientSession {
     }
 
     void addExchange(Exchange exchange) {
+        boolean firstRequest = !requestReceived && !closed;
+        requestReceived = true;
+        if (firstRequest && exchange.isVersionProbe()) {
+            closeForBadRequest("kafka-python probes for a broker without ApiVersions");
+            return;
+        }
+        if (firstRequest && exchange.hasApiKey(ApiKeys.API_VERSIONS) && registry.isAwaitingRegistration()) {
+            // kafka-python takes a disconnect for a broker without ApiVersions.
+            recordArrival(exchange);
+            startedExchanges.addLast(exchange);
+            exchange.startHandler();
+            sendCompletedResponses();
+            return;
+        }
         if (closed || !registry.isAcceptingRequests()) {
             explainUnavailability(exchange);
             closeConnection();
@@ -321,6 +368,17 @@ public final class Session implements ClientSession {
                         kind,
                         () -> "closing the connection from "
                                 + getClientAddress().getHostAddress() + ": " + reason);
+    }
+
+    void closeIfOutputStalled() {
+        if (unsentBytes > 0) {
+            connection.closeIfOutputStalled();
+        }
+    }
+
+    /** Closes the connection once the requests that have arrived are answered. */
+    public void closeAfterRequests() {
+        addExchange(new Exchange(this, new RequestHeaderData(), 0, StartMode.SERIAL, _ -> closeConnection()));
     }
 
     public void closeConnection() {
@@ -433,6 +491,7 @@ public final class Session implements ClientSession {
         registry.removeSession(this);
         startedExchanges.clear();
         waitingExchanges.clear();
+        diskReads.handleClose();
         consumerState.handleClose();
         if (admission != null) {
             admission.releaseBytes();

@@ -19,6 +19,7 @@ public final class SessionRegistry {
     private final LocalReplicas replicas;
     private final MemoryAccount appends;
     private final MemoryAccount requests;
+    private final MemoryAccount responses;
     private final RefusalLog refusals;
     private final Metrics.Counter producerPauses;
     private final Metrics.Counter unavailableCloses;
@@ -37,6 +38,7 @@ public final class SessionRegistry {
         refusals = context.refusals();
         appends = context.budget().appends();
         requests = context.budget().requests();
+        responses = context.budget().responses();
         NodeRuntime runtime = context.runtime();
         responseQueue = new ResponseQueue(runtime.loop());
         Metrics metrics = runtime.metrics();
@@ -51,12 +53,23 @@ public final class SessionRegistry {
         unavailableCloses = metrics.createCounter(
                 "kafka_unavailable_closes_total", "Client connections closed while the broker could not serve");
 
-        runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, this::closeSessionsIfUnavailable);
+        runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, () -> {
+            closeSessionsIfUnavailable();
+            closeStalledReaders();
+        });
     }
 
     /** R2 and R10: a broker that is unregistered or isolated answers nothing, so that clients turn to another. */
     boolean isAcceptingRequests() {
         return !isolated && replicas.isServing();
+    }
+
+    boolean isAwaitingRegistration() {
+        return !replicas.isServing();
+    }
+
+    public List<Session> listSessions() {
+        return List.copyOf(sessions);
     }
 
     ResponseQueue getResponseQueue() {
@@ -127,6 +140,13 @@ public final class SessionRegistry {
         if (!isAcceptingRequests()) {
             unavailableCloses.add(sessions.size());
             List.copyOf(sessions).forEach(Session::closeConnection);
+        }
+    }
+
+    /** Clients that have stopped reading must not keep the memory for which others' responses wait. */
+    private void closeStalledReaders() {
+        if (responses.getReservationCount() > 0) {
+            listSessions().forEach(Session::closeIfOutputStalled);
         }
     }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -23,10 +25,7 @@ class MetadataResponseTest {
     @Test
     void closesConnectionsInsteadOfOmittingPartitionsUnderOverload() {
         cluster.createTopic("events", 2);
-        cluster.controller.commitRecords(IntStream.range(0, 2_000)
-                .<MetadataRecord>mapToObj(index ->
-                        new MetadataRecord.PutTopic(new UUID(9, index), "t".repeat(240) + index, TopicConfig.DEFAULTS))
-                .toList());
+        createManyTopics();
         List<TestClient> clients =
                 Stream.generate(() -> cluster.connectClient(1)).limit(250).toList();
         for (TestClient client : clients) {
@@ -60,6 +59,80 @@ class MetadataResponseTest {
 
         cluster.controller.setBrokerLive(1, false);
         assertThat(fetchBrokerIds()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void keepsFailedBrokerBrieflyOnlyForLibrdkafkaClientsThatUseTopics() {
+        cluster.createTopic("events", 1);
+        TestClient consumer = connectClient("librdkafka");
+        TestClient admin = connectClient("confluent-kafka-python");
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(3_000);
+
+        assertThat(countBrokers(consumer, "events")).isEqualTo(3);
+        assertThat(countBrokers(consumer)).isEqualTo(3);
+        assertThat(countBrokers(admin)).isEqualTo(2);
+        assertThat(countBrokers(connectClient("apache-kafka-java"), "events")).isEqualTo(2);
+
+        cluster.simulation.runForMs(8_000);
+        assertThat(countBrokers(consumer, "events")).isEqualTo(2);
+    }
+
+    @Test
+    void disconnectsJavaClientThatKnowsFewBrokersOnceAnotherReturns() {
+        cluster.createTopic("events", 1);
+        TestClient informed = connectClient("apache-kafka-java");
+        TestClient uninformed = connectClient("apache-kafka-java");
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(10);
+        assertThat(countBrokers(informed, "events")).isEqualTo(2);
+        cluster.controller.setBrokerLive(2, false);
+        cluster.simulation.runForMs(10);
+        assertThat(countBrokers(uninformed, "events")).isEqualTo(1);
+        cluster.simulation.runForMs(500);
+        assertThat(uninformed.closed).isFalse();
+
+        cluster.controller.setBrokerLive(2, true);
+        cluster.controller.setBrokerLive(3, true);
+        cluster.simulation.runForMs(10);
+
+        assertThat(uninformed.closed).isTrue();
+        assertThat(informed.closed).isFalse();
+    }
+
+    @Test
+    void closesConnectionWithALastingBacklogOfMetadataRequests() {
+        createManyTopics();
+        TestClient client = cluster.connectClient(1);
+        client.responseListener = () -> client.sendRequest(new MetadataRequestData().setTopics(null));
+        client.transportCongested = true;
+        for (int count = 0; count < 60; count++) {
+            client.responseListener.run();
+        }
+
+        cluster.simulation.runForMs(500);
+        assertThat(client.closed).isFalse();
+        cluster.simulation.runForMs(1_000);
+        assertThat(client.closed).isTrue();
+    }
+
+    private void createManyTopics() {
+        cluster.controller.commitRecords(IntStream.range(0, 2_000)
+                .<MetadataRecord>mapToObj(index ->
+                        new MetadataRecord.PutTopic(new UUID(9, index), "t".repeat(240) + index, TopicConfig.DEFAULTS))
+                .toList());
+    }
+
+    private TestClient connectClient(String softwareName) {
+        TestClient client = cluster.connectClient(1);
+        client.callApi(new ApiVersionsRequestData().setClientSoftwareName(softwareName), ApiVersionsResponseData.class);
+        return client;
+    }
+
+    private static int countBrokers(TestClient client, String... topicNames) {
+        return client.callApi(Requests.createMetadata(topicNames), MetadataResponseData.class)
+                .brokers()
+                .size();
     }
 
     private List<Integer> fetchBrokerIds() {

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
@@ -49,6 +50,12 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
             var _ = write.addListener(_ -> loop.execute(() -> listener.addUnsentBytes(-sizeBytes)));
             listener.addUnsentBytes(sizeBytes);
         }
+    }
+
+    @Override
+    public long countPendingBytes() {
+        ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+        return output == null ? 0 : output.totalPendingWriteBytes() - output.currentProgress();
     }
 
     @Override

@@ -30,6 +30,8 @@ final class ClientSocket implements SocketIo.Listener {
 
     private static final long MAX_NANOS_PER_TASK = 1_000_000;
 
+    private static final long MAX_OUTPUT_STALL_MS = 3_000;
+
     /** The heap that a queued request takes beyond its content. */
     private static final int REQUEST_OVERHEAD_BYTES = 96;
 
@@ -62,6 +64,10 @@ final class ClientSocket implements SocketIo.Listener {
     /** When the client last took a whole write, or was given one with none pending. */
     private long outputProgressMs;
 
+    /** The last result of {@link SocketIo#countPendingBytes}, and since when it has had that value. */
+    private long sampledPendingBytes;
+
+    private long sampleChangeMs;
     private long connectedMs;
     private boolean authenticated;
     private boolean awaitingFirstRequest = true;
@@ -195,6 +201,20 @@ final class ClientSocket implements SocketIo.Listener {
         closing = true;
         if (unsentBytes == 0) {
             closeNow();
+        }
+    }
+
+    void closeIfOutputStalled() {
+        long nowMs = loop.getMonotonicMs();
+        long pendingBytes = io.countPendingBytes();
+        if (pendingBytes != sampledPendingBytes) {
+            sampledPendingBytes = pendingBytes;
+            sampleChangeMs = nowMs;
+        } else if (unsentBytes > 0 && nowMs - Math.max(sampleChangeMs, outputProgressMs) > MAX_OUTPUT_STALL_MS) {
+            owner.rejectSocket(
+                    this,
+                    "it has read nothing for " + MAX_OUTPUT_STALL_MS
+                            + " ms, while other responses wait for its memory");
         }
     }
 

@@ -75,6 +75,13 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
     }
 
     @Override
+    public long countPendingBytes() {
+        return unsentBuffers == null
+                ? 0
+                : unsentBuffers.stream().mapToLong(ByteBuf::readableBytes).sum();
+    }
+
+    @Override
     public void closeSocket() {
         if (closed) {
             return;

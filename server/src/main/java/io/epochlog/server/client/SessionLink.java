@@ -83,6 +83,11 @@ final class SessionLink implements ClientConnection {
     }
 
     @Override
+    public void closeIfOutputStalled() {
+        clientLoop.runOnNetworkLoop(socket::closeIfOutputStalled);
+    }
+
+    @Override
     public void setReadingPaused(boolean paused) {
         clientLoop.runOnNetworkLoop(() -> socket.setPaused(paused));
     }

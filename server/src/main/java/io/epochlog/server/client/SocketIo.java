@@ -12,6 +12,9 @@ interface SocketIo {
     /** Sends the remaining bytes of the direct buffer {@code bytes}, and copies those that the socket does not take now. */
     void writeBytes(ByteBuffer bytes);
 
+    /** Returns a measure of the kept bytes that falls whenever the socket takes some. */
+    long countPendingBytes();
+
     /** Closes the socket without waiting for unsent bytes. */
     void closeSocket();
 

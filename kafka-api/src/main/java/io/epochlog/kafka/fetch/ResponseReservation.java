@@ -1,0 +1,70 @@
+package io.epochlog.kafka.fetch;
+
+import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.runtime.MemoryAccount;
+import io.epochlog.runtime.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wait of one connection's large Fetch responses for memory. They wait unencoded and in FIFO order: encoded at once,
+ * they would exceed the limit on buffered bytes, which closes the transfers that are nearest to their end. Confined to the
+ * state thread.
+ */
+final class ResponseReservation {
+    /** Leaves two thirds of the clients' default timeout for the transfer. */
+    private static final long MAX_WAIT_MS = 10_000;
+
+    private final BrokerContext context;
+    private final Runnable onEnd;
+
+    private MemoryAccount.@Nullable Reservation reservation;
+    private @Nullable Timer timer;
+    private long grantedBytes;
+
+    ResponseReservation(BrokerContext context, Runnable onEnd) {
+        this.context = context;
+        this.onEnd = onEnd;
+    }
+
+    /** Returns whether the current request has waited. */
+    boolean hasWaited() {
+        return reservation != null;
+    }
+
+    /** Returns 0 unless the memory is reserved. */
+    long getGrantedBytes() {
+        return grantedBytes;
+    }
+
+    void startWait(long sizeBytes) {
+        timer = context.getLoop().scheduleMs(MAX_WAIT_MS, this::endWait);
+        reservation = context.budget().responses().reserveBytes(sizeBytes, _ -> {
+            grantedBytes = sizeBytes;
+            endWait();
+        });
+    }
+
+    /** Ends the wait, if any. */
+    void endWait() {
+        if (timer != null) {
+            cancelTimer();
+            onEnd.run();
+        }
+    }
+
+    void releaseBytes() {
+        cancelTimer();
+        grantedBytes = 0;
+        if (reservation != null) {
+            reservation.releaseBytes();
+            reservation = null;
+        }
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+}

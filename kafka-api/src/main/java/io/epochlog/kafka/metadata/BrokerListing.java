@@ -1,0 +1,87 @@
+package io.epochlog.kafka.metadata;
+
+import io.epochlog.kafka.session.Session;
+import io.epochlog.kafka.session.SessionRegistry;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which brokers a client knows. A broker can fail and return within a second, whereas clients expect Kafka's nine.
+ * Confined to the state thread.
+ */
+final class BrokerListing {
+    private static final long FAILED_BROKER_RETENTION_MS = 10_000;
+
+    private final EventLoop loop;
+    private final SessionRegistry sessions;
+
+    /** {@link Long#MAX_VALUE} for a live broker, since a response can precede the update that reports its failure. */
+    private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
+
+    BrokerListing(EventLoop loop, SessionRegistry sessions) {
+        this.loop = loop;
+        this.sessions = sessions;
+    }
+
+    /**
+     * Lists the live brokers, or all of them while none is live, as after a pause of the whole cluster. librdkafka forgets
+     * every broker that a response omits, and would have none left to ask.
+     *
+     * <p>librdkafka can deadlock if it forgets a broker while it validates a position there, so its consumers keep a failed
+     * broker until their partitions have moved. Admin clients do not, because they wait for every listed broker.
+     */
+    List<BrokerState> listBrokers(MetadataImage image, Session session) {
+        boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
+        boolean keepsFailed = session.isLibrdkafkaClient()
+                && (session.getMetadataHistory().hasNamedTopic()
+                        || session.getConsumerState().getFetchState() != null);
+        List<BrokerState> brokers = image.getBrokers().stream()
+                .filter(broker -> broker.live() || noneLive || (keepsFailed && hasFailedRecently(broker)))
+                .toList();
+        session.getMetadataHistory().setListedBrokerCount(brokers.size());
+        return brokers;
+    }
+
+    void handleMetadataUpdate(MetadataUpdate update) {
+        boolean brokerReturned = false;
+        for (MetadataRecord record : update.records()) {
+            if (record instanceof MetadataRecord.PutBroker(BrokerState broker)) {
+                BrokerState previous =
+                        update.previousImage().findBroker(broker.identity().brokerId());
+                boolean wasLive = previous != null && previous.live();
+                brokerReturned |= broker.live() && !wasLive;
+                if (broker.live() || wasLive) {
+                    lastLiveTimesMs.put(
+                            broker.identity().brokerId(), broker.live() ? Long.MAX_VALUE : loop.getMonotonicMs());
+                }
+            }
+        }
+        if (brokerReturned) {
+            disconnectUninformedClients(update.image());
+        }
+    }
+
+    private boolean hasFailedRecently(BrokerState broker) {
+        return lastLiveTimesMs.getOrDefault(broker.identity().brokerId(), Long.MIN_VALUE)
+                > loop.getMonotonicMs() - FAILED_BROKER_RETENTION_MS;
+    }
+
+    /**
+     * A Java client before 4.0 never returns to its bootstrap servers, so one that knows at most half of the brokers could lose
+     * all of them in one failure. A disconnect makes it ask again.
+     */
+    private void disconnectUninformedClients(MetadataImage image) {
+        long liveCount = image.getBrokers().stream().filter(BrokerState::live).count();
+        for (Session session : sessions.listSessions()) {
+            if (session.isJavaClient() && session.getMetadataHistory().getListedBrokerCount() <= liveCount / 2) {
+                session.closeAfterRequests();
+            }
+        }
+    }
+}
