@@ -8,6 +8,9 @@ import io.epochlog.controller.ControllerWarmUp;
 import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.raft.RaftSettings;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.NodeRuntime;
@@ -26,6 +29,7 @@ import io.epochlog.server.monitoring.NodeMetrics;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import io.epochlog.server.monitoring.StallMonitor;
 import io.epochlog.server.os.CompilerThreads;
+import io.epochlog.server.os.Linux;
 import io.epochlog.server.os.NativeCodecs;
 import io.epochlog.server.peer.TcpPeerNetwork;
 import io.epochlog.server.security.NodeSecurity;
@@ -57,11 +61,15 @@ final class NodeAssembly {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAssembly.class);
     private static final int RECOVERY_LOG_INTERVAL_SECONDS = 5;
 
+    private static final long ADDRESS_REFRESH_INTERVAL_MS = 60_000;
+
     private final NodeConfig config;
     private final Consumer<Throwable> failureHandler;
     private final PrometheusMetrics metrics;
     private final NodeSecurity security;
     private final IoLoop stateLoop;
+    private final TcpPeerNetwork network;
+    private final ClientLimits clientLimits;
     private final NodeRuntime runtime;
     private final MonitoringServer monitoring;
     private volatile @Nullable BrokerNode startedBroker;
@@ -72,19 +80,23 @@ final class NodeAssembly {
         this.failureHandler = failureHandler;
         security = NodeSecurity.load(config);
         FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
+        Linux.denyAccessToOthers(config.getDataDirectory());
         metrics = new PrometheusMetrics(config.getMaxSeriesCount());
         NodeMetrics.registerMetrics(
                 metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), disk, security.certificateExpiry());
         stateLoop = startIoLoop("state");
-        TcpPeerNetwork network = new TcpPeerNetwork(
+        network = new TcpPeerNetwork(
                 config.getNodeId(),
                 ProtocolVersions.SUPPORTED,
                 stateLoop,
                 config.getValue(Catalog.PEER_CONNECT_TIMEOUT_MS),
                 config.getValue(Catalog.PEER_MAX_CONNECTIONS).intValue(),
                 security.peerTls());
+        long descriptorCount = FileDisk.getAvailableDescriptorCount();
+        clientLimits = config.applySettings(ClientLimits.DEFAULTS).limitToOpenFiles(descriptorCount);
+        network.limitPendingConnections(descriptorCount - (config.isBroker() ? clientLimits.maxConnections() : 0));
         network.bindPort(config.getPeerAddress());
-        monitoring = MonitoringServer.start(config.getMetricsAddress(), stateLoop, metrics);
+        monitoring = MonitoringServer.start(config.getMetricsAddress(), stateLoop, metrics, failureHandler);
         runtime = new NodeRuntime(
                 config.getNodeId(),
                 stateLoop,
@@ -153,6 +165,7 @@ final class NodeAssembly {
         NativeCodecs.loadCodecs(config.getDataDirectory());
         BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
         startedBroker = broker;
+        stateLoop.execute(() -> prefetchPeerAddresses(broker.getController()));
         CompilerThreads.lowerPriority();
 
         List<IoLoop> networkLoops = new ArrayList<>();
@@ -163,12 +176,7 @@ final class NodeAssembly {
         }
         UtilizationSampler.startSampling(runtime.batchingDelay(), stateLoop, networkLoops);
         KafkaListener listener = new KafkaListener(
-                stateLoop,
-                networkLoops,
-                config.applySettings(ClientLimits.DEFAULTS).limitToOpenFiles(FileDisk.getAvailableDescriptorCount()),
-                security.clientTls(),
-                metrics,
-                broker::openSession);
+                stateLoop, networkLoops, clientLimits, security.clientTls(), metrics, broker::openSession);
         Watchdog watchdog = new Watchdog(metrics);
         if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
             listener.setAcceptListener(watchdog::trackConnection);
@@ -182,6 +190,26 @@ final class NodeAssembly {
                 security.clientTls() != null,
                 config.authenticatesClients());
         return broker::isServing;
+    }
+
+    /** A follower first connects to most of its peers in a failover, which must not depend on a name server. */
+    private void prefetchPeerAddresses(ControllerChannel controller) {
+        Runnable refreshTask = () -> {
+            config.getValue(Catalog.CONTROLLERS).values().forEach(network::prefetchAddress);
+            controller
+                    .getImage()
+                    .getBrokers()
+                    .forEach(peer -> network.prefetchAddress(peer.profile().peerEndpoint()));
+        };
+        refreshTask.run();
+        stateLoop.repeatEveryMs(ADDRESS_REFRESH_INTERVAL_MS, refreshTask);
+        controller.addMetadataListener(update -> {
+            for (MetadataRecord record : update.records()) {
+                if (record instanceof MetadataRecord.PutBroker(BrokerState peer)) {
+                    network.prefetchAddress(peer.profile().peerEndpoint());
+                }
+            }
+        });
     }
 
     /** Reports a port in use before the broker has recovered and registered. */

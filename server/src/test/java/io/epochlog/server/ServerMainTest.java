@@ -8,16 +8,21 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs real processes with the shipped JVM options. */
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ServerMainTest {
+    private static final String WATCHDOG_STARTED = "The watchdog is active|this system forbids access";
+
     @TempDir
     Path directory;
 
@@ -64,6 +69,39 @@ class ServerMainTest {
         assertThat(readOutputAtExit(startBroker(findFreePort()), 2))
                 .containsExactly(
                         "epochlog: data.directory=" + directory.resolve("data") + " is in use by another process");
+    }
+
+    @Test
+    void deniesOtherUsersAccessToExistingAndNewFiles() throws Exception {
+        Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+        Files.setPosixFilePermissions(dataDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+        waitForLine(startBroker(findFreePort()), "Listening for clients");
+        processes.getLast().destroyForcibly().waitFor();
+
+        try (Stream<Path> files = Files.walk(dataDirectory)) {
+            assertThat(files.filter(file -> !file.endsWith(".lock")))
+                    .hasSizeGreaterThan(1)
+                    .allSatisfy(file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                            .endsWith("---"));
+        }
+    }
+
+    @Test
+    void restartsWatchdogThatHasEnded() throws Exception {
+        Process broker = startBroker(findFreePort());
+        waitForLine(broker, WATCHDOG_STARTED);
+
+        broker.children().forEach(ProcessHandle::destroyForcibly);
+
+        waitForLine(broker, "The watchdog has ended");
+        waitForLine(broker, WATCHDOG_STARTED);
+    }
+
+    private static void waitForLine(Process process, String regex) {
+        assertThat(process.inputReader().lines().anyMatch(Pattern.compile(regex).asPredicate()))
+                .as("a line matches regex=%s", regex)
+                .isTrue();
     }
 
     private Process startBroker(int kafkaPort) throws IOException {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public final class KafkaListener {
     /** In order of arrival. A link that has authenticated meanwhile is removed when it is next examined. */
     private final SequencedSet<SessionLink> unauthenticatedLinks = new LinkedHashSet<>();
 
-    private Consumer<Channel> acceptListener = _ -> {};
+    private Function<Channel, Runnable> acceptListener = _ -> () -> {};
     private int connectionCount;
     private int nextLoopIndex;
 
@@ -56,8 +55,8 @@ public final class KafkaListener {
         }
     }
 
-    /** Sets what runs for each accepted connection. Call before {@link #bindPort}. */
-    public void setAcceptListener(Consumer<Channel> listener) {
+    /** Sets what runs for each accepted connection; its result runs at the close. Call before {@link #bindPort}. */
+    public void setAcceptListener(Function<Channel, Runnable> listener) {
         acceptListener = listener;
     }
 
@@ -81,13 +80,16 @@ public final class KafkaListener {
             return;
         }
         connectionCount++;
-        acceptListener.accept(channel);
+        Runnable closeListener = acceptListener.apply(channel);
         nextLoopIndex = (nextLoopIndex + 1) % clientLoops.size();
         ClientLoop clientLoop = clientLoops.get(nextLoopIndex);
         if (tls != null) {
             tls.addHandler(channel, clientLoop.getLoop());
         }
-        SessionLink link = new SessionLink(clientLoop, channel, address.getAddress(), this::removeLink);
+        SessionLink link = new SessionLink(clientLoop, channel, address.getAddress(), closedLink -> {
+            closeListener.run();
+            removeLink(closedLink);
+        });
         link.openSession(sessionFactory);
         if (!link.getSession().isAuthenticated()) {
             unauthenticatedLinks.add(link);

@@ -59,6 +59,8 @@ public final class Logging {
         LIBRARY_LOGGERS.forEach(name -> context.getLogger(name).setLevel(libraryLevel));
         // Netty warns on a host with only loopback, but uses the MAC address only to name channels.
         context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
+        // Netty warns, without a rate limit, about each closed TLS connection that had unsent output.
+        context.getLogger("io.netty.handler.ssl.SslHandler").setLevel(Level.ERROR);
     }
 
     /** Writes the queued events, for at most a second, and stops logging. */

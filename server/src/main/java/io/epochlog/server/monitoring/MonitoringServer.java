@@ -1,18 +1,26 @@
 package io.epochlog.server.monitoring;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Transport;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,35 +34,28 @@ public final class MonitoringServer {
 
     private final EventLoop stateLoop;
     private final PrometheusMetrics metrics;
-    private final HttpServer server;
+    private final IoLoop socketLoop;
+
+    private int port;
     /** Null while the node recovers, which blocks the state thread. */
     private volatile @Nullable BooleanSupplier readiness;
 
     private volatile @Nullable BooleanSupplier servingCheck;
 
-    private MonitoringServer(EventLoop stateLoop, PrometheusMetrics metrics, HttpServer server) {
+    private MonitoringServer(EventLoop stateLoop, PrometheusMetrics metrics, IoLoop socketLoop) {
         this.stateLoop = stateLoop;
         this.metrics = metrics;
-        this.server = server;
+        this.socketLoop = socketLoop;
     }
 
-    public static MonitoringServer start(InetSocketAddress address, EventLoop stateLoop, PrometheusMetrics metrics) {
-        // The JDK's server has no limits by default, and takes them only from system properties.
-        System.setProperty("jdk.httpserver.maxConnections", "64");
-        System.setProperty("sun.net.httpserver.maxReqTime", "10");
-        System.setProperty("sun.net.httpserver.maxRspTime", "30");
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-        HttpServer server;
-        try {
-            server = HttpServer.create(address, 0);
-        } catch (IOException failure) {
-            throw Sockets.describeBindFailure(address, "metrics.port", failure);
-        }
-        MonitoringServer monitoring = new MonitoringServer(stateLoop, metrics, server);
-        server.setExecutor(Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("monitoring").daemon().factory()));
-        server.createContext("/", monitoring::handleRequest);
-        server.start();
+    public static MonitoringServer start(
+            InetSocketAddress address,
+            EventLoop stateLoop,
+            PrometheusMetrics metrics,
+            Consumer<Throwable> failureHandler) {
+        MonitoringServer monitoring =
+                new MonitoringServer(stateLoop, metrics, IoLoop.start("monitoring-io", Transport.NIO, failureHandler));
+        monitoring.port = new HttpListener(monitoring.socketLoop, monitoring::handleRequest).bindPort(address);
         return monitoring;
     }
 
@@ -67,35 +68,34 @@ public final class MonitoringServer {
     }
 
     public int getPort() {
-        return server.getAddress().getPort();
+        return port;
     }
 
-    public void stop() {
-        server.stop(0);
+    public void stop() throws InterruptedException {
+        socketLoop.stop();
     }
 
-    private void handleRequest(HttpExchange exchange) throws IOException {
+    private FullHttpResponse handleRequest(HttpRequest request) {
         BooleanSupplier isReady = readiness;
-        try (exchange) {
-            switch (exchange.getRequestURI().getPath()) {
-                case "/metrics" -> {
-                    Map<String, FamilyScrape> families = metrics.startFamilyScrapes(STATE_QUERY_TIMEOUT_MS);
-                    Map<String, Long> gauges = isReady == null ? Map.of() : queryState(metrics::readGauges, Map.of());
-                    sendResponse(
-                            exchange,
-                            200,
-                            PrometheusTextFormatWriter.CONTENT_TYPE,
-                            metrics.formatMetrics(gauges, families));
+        URI uri = URI.create(request.uri());
+        return switch (uri.getPath()) {
+            case "/metrics" -> {
+                Map<String, FamilyScrape> families = metrics.startFamilyScrapes(STATE_QUERY_TIMEOUT_MS);
+                Map<String, Long> gauges = isReady == null ? Map.of() : queryState(metrics::readGauges, Map.of());
+                try {
+                    yield createResponse(
+                            200, PrometheusTextFormatWriter.CONTENT_TYPE, metrics.formatMetrics(gauges, families));
+                } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
                 }
-                case "/health/live" -> sendHealth(exchange, "live", isReady == null || queryState(() -> true, false));
-                case "/health/ready" -> {
-                    BooleanSupplier check =
-                            "exclude=appends".equals(exchange.getRequestURI().getQuery()) ? servingCheck : isReady;
-                    sendHealth(exchange, "ready", check != null && queryState(check::getAsBoolean, false));
-                }
-                default -> sendText(exchange, 404, "paths: /metrics /health/live /health/ready");
             }
-        }
+            case "/health/live" -> createHealthResponse("live", isReady == null || queryState(() -> true, false));
+            case "/health/ready" -> {
+                BooleanSupplier check = "exclude=appends".equals(uri.getQuery()) ? servingCheck : isReady;
+                yield createHealthResponse("ready", check != null && queryState(check::getAsBoolean, false));
+            }
+            default -> createTextResponse(404, "paths: /metrics /health/live /health/ready");
+        };
     }
 
     private <T> T queryState(Supplier<T> query, T valueOnTimeout) {
@@ -105,21 +105,18 @@ public final class MonitoringServer {
                 .join();
     }
 
-    private static void sendHealth(HttpExchange exchange, String condition, boolean holds) throws IOException {
-        sendText(exchange, holds ? 200 : 503, holds ? condition : "not " + condition);
+    private static FullHttpResponse createHealthResponse(String condition, boolean holds) {
+        return createTextResponse(holds ? 200 : 503, holds ? condition : "not " + condition);
     }
 
-    private static void sendText(HttpExchange exchange, int status, String line) throws IOException {
-        sendResponse(exchange, status, PLAIN_TEXT, (line + "\n").getBytes(StandardCharsets.UTF_8));
+    private static FullHttpResponse createTextResponse(int status, String line) {
+        return createResponse(status, PLAIN_TEXT, (line + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
-    private static void sendResponse(HttpExchange exchange, int status, String contentType, byte[] body)
-            throws IOException {
-        boolean headersOnly = exchange.getRequestMethod().equals("HEAD");
-        exchange.getResponseHeaders().set("Content-Type", contentType);
-        exchange.sendResponseHeaders(status, headersOnly ? -1 : body.length);
-        if (!headersOnly) {
-            exchange.getResponseBody().write(body);
-        }
+    private static FullHttpResponse createResponse(int status, String contentType, byte[] body) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        return response;
     }
 }

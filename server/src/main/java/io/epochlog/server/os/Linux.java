@@ -1,5 +1,7 @@
 package io.epochlog.server.os;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -7,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The C library calls that the JDK has no API for. All are hints, so their error results are ignored. */
@@ -37,7 +40,29 @@ public final class Linux {
                     ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
 
+    private static final int S_IRWXO = 0b111;
+    private static final MethodHandle UMASK =
+            linkFunction("umask", FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+    private static final MethodHandle CHMOD =
+            linkFunction("chmod", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS, ValueLayout.JAVA_INT));
+
     private Linux() {}
+
+    /**
+     * Gives users other than the owner and the group no access to the files that this process creates, nor to those already in
+     * {@code directory}, if the process owns that.
+     */
+    public static void denyAccessToOthers(Path directory) {
+        invokeFunction(UMASK, (int) invokeFunction(UMASK, S_IRWXO) | S_IRWXO);
+        try (Arena arena = Arena.ofConfined()) {
+            invokeFunction(
+                    CHMOD,
+                    arena.allocateFrom(directory.toString()),
+                    (int) Files.getAttribute(directory, "unix:mode") & ~S_IRWXO);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
 
     /** Frees a range of a file without changing its size. */
     public static void punchHole(Path file, long position, long length) {

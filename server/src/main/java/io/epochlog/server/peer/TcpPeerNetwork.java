@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link PeerNetwork} over TCP. All of its sockets belong to the state thread, so a message needs no hand-off. */
 public final class TcpPeerNetwork implements PeerNetwork {
+    private static final int MAX_PENDING_CONNECTIONS = 2_048;
+
     private final int localNodeId;
     private final ProtocolVersions versions;
     private final IoLoop loop;
@@ -40,6 +42,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
     private final ThrottledLog log = new ThrottledLog(TcpPeerNetwork.class);
     private final HostResolver resolver;
 
+    private int maxPendingCount = MAX_PENDING_CONNECTIONS;
     private int acceptedCount;
 
     /** The {@code connectTimeoutMs} covers name resolution, the TCP connect and the handshake. */
@@ -57,6 +60,18 @@ public final class TcpPeerNetwork implements PeerNetwork {
         this.maxAcceptedCount = maxAcceptedCount;
         this.tls = tls;
         resolver = new HostResolver(loop);
+    }
+
+    /**
+     * Lets connections without a handshake take only a quarter of the descriptors that clients cannot. Call before {@link #bindPort}.
+     */
+    public void limitPendingConnections(long reservedDescriptorCount) {
+        maxPendingCount = Math.clamp(reservedDescriptorCount / 4, 1, MAX_PENDING_CONNECTIONS);
+    }
+
+    /** Looks {@code endpoint} up in the background, so that a first connection to it needs no name server. */
+    public void prefetchAddress(Endpoint endpoint) {
+        resolver.prefetchAddress(endpoint.host());
     }
 
     /** Binds the peer port and returns its number. Blocks, so the caller is not the state thread. */
@@ -125,6 +140,9 @@ public final class TcpPeerNetwork implements PeerNetwork {
     }
 
     private void acceptChannel(Channel channel) {
+        if (pendingConnections.size() >= maxPendingCount) {
+            pendingConnections.removeFirst().reject(maxPendingCount + " connections wait for their handshake");
+        }
         if (acceptedCount >= maxAcceptedCount) {
             String reason = "peer.max.connections=" + maxAcceptedCount + " are open";
             if (pendingConnections.isEmpty()) {

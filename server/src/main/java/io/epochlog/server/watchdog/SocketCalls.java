@@ -27,6 +27,7 @@ final class SocketCalls {
     private static final int SOL_SOCKET = 1;
     private static final int SO_ACCEPTCONN = 30;
     private static final int SHUT_WR = 1;
+    private static final int SHUT_RDWR = 2;
     private static final int SIOCOUTQ = 0x5411;
     private static final short POLLIN = 1;
     private static final short AF_INET = 2;
@@ -94,10 +95,17 @@ final class SocketCalls {
         callFunction("shutdown", socket, SHUT_WR);
     }
 
-    /** A connect to AF_UNSPEC, which is all zeros, aborts the connection although the broker still has it open. */
     void resetAndClose(int socket) {
-        callFunction("connect", socket, buffer.fill((byte) 0).address(), buffer.byteSize());
+        resetConnection(socket);
         closeDescriptor(socket);
+    }
+
+    /** A connect to AF_UNSPEC, which is all zeros, aborts the connection although the broker still has it open. */
+    void resetConnection(int socket) {
+        callFunction("connect", socket, buffer.fill((byte) 0).address(), buffer.byteSize());
+        // If both sides had closed, that sets no error and clears the end of input. Netty ignores the remaining
+        // EPOLLHUP.
+        callFunction("shutdown", socket, SHUT_RDWR);
     }
 
     void closeDescriptor(int descriptor) {

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.slf4j.Logger;
@@ -16,14 +18,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The broker's end of its {@link WatchdogProcess}. It sends the state thread's heartbeats and the list of client
- * connections through a pipe, and logs what the process reports. Thread-safe, and no caller blocks.
+ * connections through a pipe, and logs what the process reports. No caller blocks.
  */
 public final class Watchdog {
     private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
     /** Reached only if the process stops reading. Further lines are then dropped. */
     private static final int MAX_QUEUED_LINES = 100_000;
 
-    private final BlockingQueue<String> lines = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
+    private static final long MIN_RESTART_DELAY_MS = 1_000;
+    private static final long MAX_RESTART_DELAY_MS = 60_000;
+
+    /** Confined to the state thread. */
+    private final Map<Channel, String> connections = new HashMap<>();
+
+    /** The input of the current process. Replaced and filled on the state thread. */
+    private BlockingQueue<String> lines = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
+
     private volatile boolean active;
 
     public Watchdog(Metrics metrics) {
@@ -33,31 +43,53 @@ public final class Watchdog {
                 () -> active ? 1 : 0);
     }
 
-    /** Starts the process in the background. A failure is logged, and the broker runs without it. */
+    /** Starts the process in the background, and again whenever it ends. A failure is logged, and the broker runs without it. */
     public void startProcess(EventLoop stateLoop, int kafkaPort) {
+        stateLoop.execute(() -> stateLoop.repeatEveryMs(
+                WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> lines.offer(WatchdogProcess.HEARTBEAT)));
+        startAttempt(stateLoop, kafkaPort, MIN_RESTART_DELAY_MS);
+    }
+
+    /** Returns what reports the connection's close. Both run on the state thread. */
+    public Runnable trackConnection(Channel channel) {
+        if (channel.localAddress() instanceof InetSocketAddress localAddress
+                && channel.remoteAddress() instanceof InetSocketAddress clientAddress) {
+            String connection = new ConnectionAddresses(localAddress, clientAddress).formatText();
+            connections.put(channel, connection);
+            lines.offer(WatchdogProcess.OPENED_PREFIX + connection);
+            return () -> lines.offer(WatchdogProcess.CLOSED_PREFIX + connections.remove(channel));
+        }
+        return () -> {};
+    }
+
+    private void startAttempt(EventLoop stateLoop, int kafkaPort, long restartDelayMs) {
         Thread.ofPlatform().daemon().name("watchdog").start(() -> {
             try {
-                Process process = createProcessBuilder(kafkaPort).start();
-                SocketCalls.allowDescriptorAccess(process.pid());
-                stateLoop.execute(() -> stateLoop.repeatEveryMs(
-                        WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> lines.offer(WatchdogProcess.HEARTBEAT)));
-                Thread.ofPlatform().daemon().name("watchdog-pipe").start(() -> writeLines(process));
-                process.inputReader().lines().forEach(this::handleReport);
-                LOGGER.warn("The watchdog has ended; clients will wait for their timeouts if this broker freezes");
+                runProcess(stateLoop, kafkaPort);
+                LOGGER.warn("The watchdog has ended, and starts again after delayMs={}", restartDelayMs);
             } catch (IOException failure) {
                 LOGGER.warn("Cannot start the watchdog: {}", failure.getMessage());
             }
             active = false;
+            stateLoop.execute(() -> stateLoop.scheduleMs(
+                    restartDelayMs,
+                    () -> startAttempt(stateLoop, kafkaPort, Math.min(2 * restartDelayMs, MAX_RESTART_DELAY_MS))));
         });
     }
 
-    public void trackConnection(Channel channel) {
-        if (channel.localAddress() instanceof InetSocketAddress localAddress
-                && channel.remoteAddress() instanceof InetSocketAddress clientAddress) {
-            String connection = new ConnectionAddresses(localAddress, clientAddress).formatText();
-            lines.offer(WatchdogProcess.OPENED_PREFIX + connection);
-            var _ = channel.closeFuture().addListener(_ -> lines.offer(WatchdogProcess.CLOSED_PREFIX + connection));
-        }
+    /** Blocks until the process has ended. */
+    private void runProcess(EventLoop stateLoop, int kafkaPort) throws IOException {
+        Process process = createProcessBuilder(kafkaPort).start();
+        SocketCalls.allowDescriptorAccess(process.pid());
+        BlockingQueue<String> processLines = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
+        stateLoop.execute(() -> {
+            lines = processLines;
+            connections.values().forEach(connection -> lines.offer(WatchdogProcess.OPENED_PREFIX + connection));
+        });
+        Thread pipeThread =
+                Thread.ofPlatform().daemon().name("watchdog-pipe").start(() -> writeLines(process, processLines));
+        process.inputReader().lines().forEach(this::handleReport);
+        pipeThread.interrupt();
     }
 
     private static ProcessBuilder createProcessBuilder(int kafkaPort) {
@@ -84,7 +116,7 @@ public final class Watchdog {
                 .redirectErrorStream(true);
     }
 
-    private void writeLines(Process process) {
+    private static void writeLines(Process process, BlockingQueue<String> lines) {
         try (BufferedWriter writer = process.outputWriter()) {
             while (true) {
                 writer.write(lines.take());

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -29,8 +29,8 @@ public final class WatchdogProcess {
 
     private final CompletableFuture<Boolean> firstLine = new CompletableFuture<>();
     private final AtomicInteger missedHeartbeatCount = new AtomicInteger();
-    /** Confined to the input thread until that ends. */
-    private final Set<String> connections = new HashSet<>();
+    /** A client can reuse its port before the broker has reported the close. Confined to the input thread until that ends. */
+    private final Map<String, Integer> countsByConnection = new HashMap<>();
 
     private WatchdogProcess() {}
 
@@ -68,8 +68,9 @@ public final class WatchdogProcess {
                     + " timeouts if it freezes: " + failure.getMessage());
             inputThread.join();
         }
-        OrphanedConnections.resetConnections(
-                connections.stream().map(ConnectionAddresses::parseText).toList());
+        OrphanedConnections.resetConnections(countsByConnection.keySet().stream()
+                .map(ConnectionAddresses::parseText)
+                .toList());
     }
 
     private void readInput() {
@@ -85,9 +86,10 @@ public final class WatchdogProcess {
     private void handleLine(String line) {
         firstLine.complete(true);
         if (line.startsWith(OPENED_PREFIX)) {
-            connections.add(line.substring(OPENED_PREFIX.length()));
+            countsByConnection.merge(line.substring(OPENED_PREFIX.length()), 1, Integer::sum);
         } else if (line.startsWith(CLOSED_PREFIX)) {
-            connections.remove(line.substring(CLOSED_PREFIX.length()));
+            countsByConnection.computeIfPresent(
+                    line.substring(CLOSED_PREFIX.length()), (_, count) -> count == 1 ? null : count - 1);
         } else {
             missedHeartbeatCount.set(0);
         }

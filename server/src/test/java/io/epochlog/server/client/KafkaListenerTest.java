@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,7 @@ class KafkaListenerTest {
 
     private final LoopFixture fixture = new LoopFixture();
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    private final AtomicInteger reportedConnectionCount = new AtomicInteger();
     private final List<Socket> sockets = new ArrayList<>();
     private final IoLoop stateLoop;
     private final List<IoLoop> networkLoops;
@@ -274,15 +276,52 @@ class KafkaListenerTest {
         assertThat(event.equals("unwritable") ? takeNext(events) : event).isEqualTo("closed");
     }
 
+    @Test
+    void reportsEachCloseToTheAcceptListener() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        assertAnswers(socket);
+        assertThat(reportedConnectionCount).hasValue(1);
+
+        socket.close();
+
+        assertThat(takeNext(events)).isEqualTo("closed");
+        assertThat(reportedConnectionCount).hasValue(0);
+    }
+
+    @Test
+    void closesStalledReaderOnRequest() throws Exception {
+        startListener(new ClientLimits(MIB, 100, 64 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        Socket socket = connect();
+        sendRequest(socket, encodeInt(32 * MIB));
+        assertThat(takeNext(events)).isEqualTo("unwritable");
+        sendRequest(socket, EchoSession.PAUSE);
+        ClientConnection connection = (ClientConnection) takeNext(events);
+
+        runOnLoop(
+                stateLoop,
+                () -> stateLoop.repeatEveryMs(100, () -> {
+                    if (reportedConnectionCount.get() > 0) {
+                        connection.closeIfOutputStalled();
+                    }
+                }));
+
+        assertThat(takeNext(events)).isEqualTo("closed");
+    }
+
     private void startListener(ClientLimits limits) {
-        port = new KafkaListener(
-                        stateLoop,
-                        networkLoops,
-                        limits,
-                        null,
-                        new PrometheusMetrics(0),
-                        link -> new EchoSession(link, events::add))
-                .bindPort(LoopFixture.ANY_LOOPBACK_PORT);
+        KafkaListener listener = new KafkaListener(
+                stateLoop,
+                networkLoops,
+                limits,
+                null,
+                new PrometheusMetrics(0),
+                link -> new EchoSession(link, events::add));
+        listener.setAcceptListener(_ -> {
+            reportedConnectionCount.incrementAndGet();
+            return reportedConnectionCount::decrementAndGet;
+        });
+        port = listener.bindPort(LoopFixture.ANY_LOOPBACK_PORT);
     }
 
     private Socket connect() throws IOException {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.ThreadLoop;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -19,10 +23,11 @@ import org.junit.jupiter.api.Timeout;
 class MonitoringServerTest {
     private final ThreadLoop loop = ThreadLoop.createWorker("state", Throwable::printStackTrace);
     private final PrometheusMetrics metrics = new PrometheusMetrics(3);
-    private final MonitoringServer server = MonitoringServer.start(LoopFixture.ANY_LOOPBACK_PORT, loop, metrics);
+    private final MonitoringServer server =
+            MonitoringServer.start(LoopFixture.ANY_LOOPBACK_PORT, loop, metrics, Throwable::printStackTrace);
 
     @AfterEach
-    void stopServer() {
+    void stopServer() throws InterruptedException {
         server.stop();
     }
 
@@ -96,6 +101,39 @@ class MonitoringServerTest {
         loop.execute(stallEnd::join);
         assertThat(getPath("/health/live").statusCode()).isEqualTo(503);
         stallEnd.complete(null);
+    }
+
+    @Test
+    void answersProbeBesideIdleConnectionsAndIncompleteRequests() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < 3 * HttpListener.MAX_CONNECTIONS; index++) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+                sockets.getLast()
+                        .getOutputStream()
+                        .write("GET /".repeat(index % 2).getBytes(StandardCharsets.UTF_8));
+            }
+
+            assertThat(getPath("/health/live").statusCode()).isEqualTo(200);
+            assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void answersHeadRequestOfClientThatHasShutDownItsOutput() throws Exception {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            socket.getOutputStream().write("HEAD /health/live HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            socket.shutdownOutput();
+
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .startsWith("HTTP/1.1 200")
+                    .endsWith("\r\n\r\n");
+        }
     }
 
     @Test

@@ -69,6 +69,19 @@ class TcpPeerNetworkTest {
         fixture.stopLoops();
     }
 
+    @Test
+    void connectionsWithoutHandshakeTakeAQuarterOfTheReservedDescriptors() throws Exception {
+        TcpPeerNetwork network = new TcpPeerNetwork(ACCEPTOR_ID, ProtocolVersions.SUPPORTED, loop, 600_000, 16, null);
+        network.limitPendingConnections(4);
+        int limitedPort = network.bindPort(LoopFixture.ANY_LOOPBACK_PORT);
+
+        try (Socket oldest = new Socket(InetAddress.getLoopbackAddress(), limitedPort);
+                Socket _ = new Socket(InetAddress.getLoopbackAddress(), limitedPort)) {
+            oldest.setSoTimeout(LoopFixture.TIMEOUT_MS);
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
     private PeerConnection connect(TcpPeerNetwork network, int nodeId, int targetPort, PeerService service) {
         return callOnLoop(
                 loop, () -> network.connect(nodeId, new Endpoint("localhost", targetPort), service, initiatorEvents));
