@@ -54,7 +54,8 @@ final class ClusterRecoverCommand implements Callable<Integer> {
             names = "--lost-brokers",
             paramLabel = "ID",
             split = ",",
-            description = "Brokers whose disks are gone, if the others are no majority. Needs --accept-data-loss.")
+            description =
+                    "Brokers whose disks are gone, and that the recovery must not wait for. Needs --accept-data-loss.")
     Set<Integer> lostBrokerIds = new TreeSet<>();
 
     @Option(
@@ -81,7 +82,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
                     + (absentBrokers.isEmpty()
                             ? ""
                             : " Brokers " + absentBrokers
-                                    + " took no part; their partitions wait until they start or are declared lost.");
+                                    + " took no part; elections wait until they start or are declared lost.");
         }
     }
 

@@ -52,6 +52,8 @@ final class ActiveController {
     private final LeaderBalancer balancer;
     private final FeatureUpgrade upgrade;
     private final BarrierTracker barriers;
+    private final WriteFencing fencing;
+    private final UnconfirmedBrokers unconfirmedBrokers;
     private final long activationId;
     private final Runnable barrierTrigger;
     private final Runnable maintenanceTrigger;
@@ -93,10 +95,16 @@ final class ActiveController {
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
+        fencing = new WriteFencing(reports, detector);
+        unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
         slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs);
         slowBrokerTrigger = queue.createTrigger(slowBrokers::runRound);
-        barrierTrigger = queue.createTrigger(barriers::runRound);
+        barrierTrigger = queue.createTrigger(batch -> {
+            barriers.runRound(batch);
+            fencing.runRound(batch);
+            unconfirmedBrokers.runRound(batch);
+        });
         maintenanceTrigger = queue.createTrigger(batch -> {
             membership.runMaintenance(batch);
             topicIdRetirement.runRound(batch);
@@ -107,7 +115,7 @@ final class ActiveController {
     }
 
     /** Writes the first entry, which names the cluster if it is new, and runs {@code onCommitted}. */
-    void writeFirstEntry(Runnable onCommitted) {
+    void writeFirstEntry(boolean allControllersRestarted, Runnable onCommitted) {
         queue.addOperation(batch -> {
             if (batch.getImage().getClusterId() == null) {
                 batch.changeImage(new MetadataRecord.SetClusterId(
@@ -119,6 +127,9 @@ final class ActiveController {
             recordActivation(batch);
             batch.addRecord(
                     new ControllerRecord.SetNextProducerId(batch.getState().getNextProducerId()));
+            if (allControllersRestarted) {
+                unconfirmedBrokers.recordRestart(batch);
+            }
             batch.addCommitCallback(onCommitted);
         });
     }
@@ -193,7 +204,10 @@ final class ActiveController {
 
     /** Follows a change of a broker's report. */
     void handleReport() {
-        if (!committedState.get().getImage().getHistory().isStable()) {
+        ControllerState state = committedState.get();
+        if (!state.getImage().getHistory().isStable()
+                || !state.getPendingDeletions().isEmpty()
+                || !state.getUnconfirmedBrokerIds().isEmpty()) {
             barrierTrigger.run();
         }
     }
@@ -204,12 +218,31 @@ final class ActiveController {
             ControllerRequest request,
             @Nullable RequestOrigin origin,
             Consumer<ControllerReply> replySender) {
+        ControllerRecord.PutPendingDeletion earlierDeletion =
+                WriteFencing.findPendingDeletion(batch.getState(), request);
+        if (earlierDeletion != null) {
+            fencing.awaitFencing(
+                    earlierDeletion,
+                    () -> queue.addOperation(laterBatch -> executeRequest(laterBatch, request, origin, replySender)),
+                    replySender);
+            return;
+        }
+        Supplier<ControllerReply> operation =
+                () -> barriers.executeRequest(batch, request, () -> dispatchRequest(batch, request));
         ControllerReply reply = batch.runAtomically(() -> ChangeOrder.executeRequest(
+                batch, request, origin, () -> fencing.executeRequest(batch, request, operation)));
+        ControllerRecord.PutPendingDeletion deletion = WriteFencing.findPendingDeletion(batch.getState(), request);
+        Runnable sendReply = () -> replySender.accept(reply);
+        barriers.scheduleReply(
                 batch,
                 request,
-                origin,
-                () -> barriers.executeRequest(batch, request, () -> dispatchRequest(batch, request))));
-        barriers.scheduleReply(batch, request, reply, () -> replySender.accept(reply));
+                reply,
+                deletion == null
+                        ? sendReply
+                        : () -> {
+                            fencing.awaitFencing(deletion, sendReply, replySender);
+                            barrierTrigger.run();
+                        });
     }
 
     private void recordActivation(WriteBatch batch) {
@@ -316,7 +349,9 @@ final class ActiveController {
             reassignments.reassignPartition(
                     batch,
                     partitionId,
-                    placer.replaceReplicas(batch.getPartition(partitionId).getFinalReplicas()));
+                    placer.replaceReplicas(
+                            batch.getPartition(partitionId).getFinalReplicas(),
+                            candidateId -> canStoreReplicas(batch, candidateId)));
         }
         membership.setDraining(batch, brokerId, true);
     }
@@ -328,9 +363,17 @@ final class ActiveController {
         batch.getState().getOriginalAssignments().forEach((partitionId, originalReplicas) -> {
             List<Integer> targetReplicas = batch.getPartition(partitionId).targetReplicas();
             if (originalReplicas.contains(brokerId) && !targetReplicas.contains(brokerId)) {
-                reassignments.reassignPartition(batch, partitionId, placer.replaceReplicas(originalReplicas));
+                reassignments.reassignPartition(
+                        batch,
+                        partitionId,
+                        placer.replaceReplicas(originalReplicas, candidateId -> canStoreReplicas(batch, candidateId)));
             }
         });
+    }
+
+    private boolean canStoreReplicas(WriteBatch batch, int brokerId) {
+        return !detector.isDiskFull(brokerId)
+                && !batch.getState().getEvidence(brokerId).declaredLost();
     }
 
     private ControllerReply describeControllers(WriteBatch batch) {

@@ -3,6 +3,7 @@ package io.epochlog.controller;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
@@ -70,7 +71,9 @@ final class BarrierTracker {
         boolean delayed = needsBarrier(request)
                 && !(reply instanceof ControllerReply.Failure)
                 && !history.isStable()
-                && hasLiveMajority(batch.getImage());
+                && hasLiveMajority(batch.getImage())
+                && !(request instanceof ControllerRequest.DeclareLost
+                        && isAwaitingMemberAfterRecovery(batch.getImage()));
         batch.addCommitCallback(
                 delayed ? () -> pendingReplies.add(new PendingReply(history.lastBarrier(), sendReply)) : sendReply);
     }
@@ -106,6 +109,16 @@ final class BarrierTracker {
         };
     }
 
+    /** A recovery's majority can include a disk from a backup, so a silent member may hold a change that the image lacks. */
+    private static boolean isAwaitingMemberAfterRecovery(MetadataImage image) {
+        return !image.getHistory().isGenerationStable()
+                && image.getHistory().quorum().listBrokerIds().stream()
+                        .map(image::findBroker)
+                        .anyMatch(broker -> broker != null
+                                && Generations.isRecoveredIncarnation(
+                                        broker.identity().incarnation()));
+    }
+
     private static boolean hasLiveMajority(MetadataImage image) {
         return image.getHistory().quorum().hasMajority(brokerId -> isLive(image, brokerId));
     }
@@ -119,7 +132,8 @@ final class BarrierTracker {
         List<Integer> brokerIds = batch.getImage().getHistory().quorum().listBrokerIds();
         return new RequestException(
                 ControllerError.TIMED_OUT,
-                "a majority of brokers " + brokerIds + " must persist " + subject + ", and brokers "
+                (batch.getImage().getHistory().isGenerationStable() ? "a majority" : "each") + " of brokers "
+                        + brokerIds + " must persist " + subject + ", and brokers "
                         + brokerIds.stream()
                                 .filter(brokerId -> !isLive(batch.getImage(), brokerId))
                                 .toList()
@@ -159,7 +173,7 @@ final class BarrierTracker {
 
     private void raiseStableBarrier(WriteBatch batch, Map<Integer, MetadataReport> confirmations) {
         MetadataHistory history = batch.getImage().getHistory();
-        if (history.quorum().memberIds().isEmpty()) {
+        if (history.quorum().memberIds().isEmpty() || isAwaitingMemberAfterRecovery(batch.getImage())) {
             return;
         }
         confirmations.values().stream()
@@ -193,7 +207,8 @@ final class BarrierTracker {
         removeMembers(batch, brokerId -> batch.getImage().findBroker(brokerId) == null);
         MetadataHistory history = batch.getImage().getHistory();
         BrokerQuorum quorum = history.quorum();
-        if (history.stableBarrier() < quorum.barrier() && !quorum.memberIds().isEmpty()) {
+        if ((history.stableBarrier() < quorum.barrier() || !history.isGenerationStable())
+                && !quorum.memberIds().isEmpty()) {
             return;
         }
         Set<Integer> currentIds = new HashSet<>(quorum.memberIds());
@@ -212,12 +227,15 @@ final class BarrierTracker {
         if (memberIds.isEmpty() || memberIds.equals(quorum.memberIds())) {
             putQuorum(batch, new BrokerQuorum(quorum.memberIds(), List.of(), quorum.barrier()));
         } else {
+            // A recovery from copies that name no members takes any majority of the brokers, so one of those must
+            // learn of the first members before they acknowledge a change on their own.
+            List<Integer> previousIds = quorum.equals(BrokerQuorum.EMPTY) ? listEligibleIds(batch) : quorum.memberIds();
             batch.addBarrier();
             putQuorum(
                     batch,
                     new BrokerQuorum(
                             memberIds,
-                            quorum.memberIds(),
+                            previousIds,
                             batch.getImage().getHistory().lastBarrier()));
         }
     }

@@ -6,7 +6,6 @@ import io.epochlog.runtime.network.PeerConnection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -35,8 +34,7 @@ final class BrokerReports {
 
     /** Returns the reports of the brokers that have persisted {@code image} or one of its ancestors. */
     NavigableMap<Integer, MetadataReport> selectConfirmations(MetadataImage image) {
-        return selectReports(report -> report.persistedBarrier() != MetadataReport.NO_IMAGE
-                && Objects.equals(report.clusterId(), image.getClusterId())
-                && !report.refusesImage(image));
+        return selectReports(
+                report -> report.persistedBarrier() != MetadataReport.NO_IMAGE && report.acceptsImage(image));
     }
 }

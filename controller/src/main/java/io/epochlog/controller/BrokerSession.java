@@ -185,7 +185,13 @@ final class BrokerSession {
             return;
         }
         batch.countInputs(proposals.size());
-        proposals.forEach(proposal -> controller.getProposalHandler().handleProposal(batch, sender, proposal));
+        for (PartitionProposal proposal : proposals) {
+            if (proposal instanceof PartitionProposal.ReportPosition
+                    || UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), proposal.partitionId())
+                            .isEmpty()) {
+                controller.getProposalHandler().handleProposal(batch, sender, proposal);
+            }
+        }
     }
 
     /** A superseded process could otherwise drain its successor when it stops. A process that registers again resends. */

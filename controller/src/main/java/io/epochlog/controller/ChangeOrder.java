@@ -47,16 +47,13 @@ final class ChangeOrder {
             return new ControllerReply.Success();
         }
         ControllerReply reply = operation.get();
-        if (!order.records.isEmpty()) {
-            batch.advanceImageIndex();
-            order.records.forEach(batch::addVersion3Record);
-        }
+        order.records.forEach(batch::addVersion3Record);
         return reply;
     }
 
     /** Below feature version 3, no controller learns the changes that another has recorded. Call at each activation and upgrade. */
     static void recordUnreplicatedChanges(WriteBatch batch) {
-        batch.advanceImageIndex();
+
         batch.addVersion3Record(new ControllerRecord.AddUnknownChanges(
                 RecentChanges.NO_CONNECTION, batch.getImage().getIndex()));
     }

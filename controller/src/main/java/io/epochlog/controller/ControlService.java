@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The CONTROL connections of brokers, which stay open while the controller is a standby. Confined to the state thread. */
 final class ControlService {
-    /** Every broker's configuration lists a quorum that has not grown. */
-    private static final int MAX_UNANNOUNCED_CONTROLLER_COUNT = 3;
 
     private static final int IDLE_SESSION_TIMEOUTS = 10;
     private static final int MAX_PUSH_BYTES_PER_DELTA = 4 << 20;
@@ -75,7 +73,7 @@ final class ControlService {
 
     /** Each broker gets changed {@code endpoints} in answer to its next message. */
     void setControllerEndpoints(Map<Integer, Endpoint> endpoints) {
-        if (endpoints.size() > MAX_UNANNOUNCED_CONTROLLER_COUNT && !endpoints.equals(controllerEndpoints)) {
+        if (!endpoints.equals(controllerEndpoints)) {
             controllerEndpoints = endpoints;
         }
     }

@@ -16,6 +16,7 @@ import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -90,6 +91,10 @@ public final class ControllerNode {
     /** Returns the committed image. Its index is that of the last log entry that changed it. */
     public MetadataImage getImage() {
         return state.getImage();
+    }
+
+    Set<Integer> getUnconfirmedBrokerIds() {
+        return state.getUnconfirmedBrokerIds();
     }
 
     public boolean isActive() {
@@ -179,7 +184,7 @@ public final class ControllerNode {
         long nowMs = runtime.loop().getMonotonicMs();
         if (reason == null) {
             active = true;
-            controller.writeFirstEntry(() -> announceActivation(controller));
+            controller.writeFirstEntry(!guard.isConfirmed(), () -> announceActivation(controller));
         } else if (active) {
             active = false;
             controller.close();
@@ -246,6 +251,11 @@ public final class ControllerNode {
         @Override
         public int getFeatureVersion() {
             return getImage().getFeatureVersion();
+        }
+
+        @Override
+        public int readFormatVersion(ByteBuffer entry) {
+            return LogEntry.readFormatVersion(entry);
         }
 
         @Override

@@ -9,7 +9,11 @@ import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The evidence of R8: which disks still hold everything that they held as ISR members. */
@@ -43,8 +47,12 @@ final class Credibility {
     static BrokerEvidence.Losses assessLosses(
             ControllerState state, BrokerIncarnation identity, WalPosition knownPosition, DiskReport report) {
         BrokerEvidence evidence = state.findEvidence(identity.brokerId());
+        List<BrokerEvidence.ReplacedDirectory> directories =
+                evidence == null || state.getImage().getFeatureVersion() < FeatureVersion.V3
+                        ? List.of()
+                        : assessReplacedDirectories(state, identity, knownPosition, report);
         if (evidence == null || isDiskLost(evidence, knownPosition, report)) {
-            return new BrokerEvidence.Losses(identity.incarnation(), Map.of());
+            return new BrokerEvidence.Losses(identity.incarnation(), Map.of(), directories);
         }
         Map<PartitionId, Long> partitionLosses = new TreeMap<>(evidence.losses().partitionIncarnations());
         report.damagedPartitions().forEach(partitionId -> partitionLosses.put(partitionId, identity.incarnation()));
@@ -53,7 +61,57 @@ final class Credibility {
             BrokerIncarnation member = partition == null ? null : partition.findIsrMember(identity.brokerId());
             return member == null || member.incarnation() >= loss.getValue();
         });
-        return new BrokerEvidence.Losses(evidence.losses().diskIncarnation(), partitionLosses);
+        return new BrokerEvidence.Losses(evidence.losses().diskIncarnation(), partitionLosses, directories);
+    }
+
+    /** No record commits without a recorded member, so a directory that returns intact is as credible as after any restart. */
+    private static List<BrokerEvidence.ReplacedDirectory> assessReplacedDirectories(
+            ControllerState state, BrokerIncarnation identity, WalPosition knownPosition, DiskReport report) {
+        BrokerEvidence evidence = state.getEvidence(identity.brokerId());
+        BrokerEvidence.Registration previous = evidence.registration();
+        List<BrokerEvidence.ReplacedDirectory> candidates =
+                new ArrayList<>(evidence.losses().replacedDirectories());
+        if (!previous.directoryId().equals(report.directoryId())) {
+            candidates.add(new BrokerEvidence.ReplacedDirectory(
+                    previous.directoryId(),
+                    knownPosition,
+                    evidence.losses().diskIncarnation(),
+                    previous.incarnation(),
+                    evidence.losses().partitionIncarnations(),
+                    true));
+        }
+        List<BrokerEvidence.ReplacedDirectory> directories = new ArrayList<>();
+        for (BrokerEvidence.ReplacedDirectory directory : candidates) {
+            WalPosition position = directory.present() ? knownPosition : directory.walPosition();
+            boolean present = directory.directoryId().equals(report.directoryId());
+            boolean lost = present
+                    && (report.allPartitionsDamaged() || report.walPosition().compareTo(position) < 0);
+            if (!lost && hasRecordedMember(state, identity.brokerId(), directory)) {
+                Map<PartitionId, Long> partitionLosses = new TreeMap<>(directory.partitionIncarnations());
+                if (present) {
+                    report.damagedPartitions()
+                            .forEach(partitionId -> partitionLosses.put(partitionId, identity.incarnation()));
+                }
+                directories.add(new BrokerEvidence.ReplacedDirectory(
+                        directory.directoryId(),
+                        position,
+                        directory.firstIncarnation(),
+                        directory.lastIncarnation(),
+                        partitionLosses,
+                        present));
+            }
+        }
+        return directories;
+    }
+
+    private static boolean hasRecordedMember(
+            ControllerState state, int brokerId, BrokerEvidence.ReplacedDirectory directory) {
+        return state.getPartitionIndex().getLoad(brokerId).partitions().stream()
+                .map(partitionId -> Objects.requireNonNull(state.getImage().findPartition(partitionId))
+                        .findIsrMember(brokerId))
+                .anyMatch(member -> member != null
+                        && !Generations.isRecoveredIncarnation(member.incarnation())
+                        && directory.containsIncarnation(member.incarnation()));
     }
 
     /** Raises the position below which the broker's disk counts as old. */

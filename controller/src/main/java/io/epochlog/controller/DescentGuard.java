@@ -5,7 +5,9 @@ import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -45,6 +47,10 @@ final class DescentGuard {
         confirmed = true;
     }
 
+    boolean isConfirmed() {
+        return confirmed;
+    }
+
     /** Four of five controllers can run on the old log until the recovered one starts and replaces it. */
     void handleRecovery() {
         confirmed = false;
@@ -68,15 +74,36 @@ final class DescentGuard {
             return reason;
         }
         BrokerQuorum quorum = image.getHistory().quorum();
+        if (quorum.equals(BrokerQuorum.EMPTY)) {
+            return findReasonWithoutMembers(image);
+        }
         Set<Integer> confirmingIds = reports.selectConfirmations(image).keySet();
         Set<Integer> emptyDiskIds = reports.selectReports(
                         report -> report.persistedBarrier() == MetadataReport.NO_IMAGE)
                 .keySet();
         return quorum.isConfirmedBy(confirmingIds::contains, emptyDiskIds::contains)
                 ? null
-                : "all controllers have restarted, and wait until a majority of brokers " + quorum.listBrokerIds()
-                        + " confirms their metadata; so far " + confirmingIds
-                        + " did. Start the others or, if their disks are lost, " + REMEDY + " with --lost-brokers";
+                : describeWait(quorum.listBrokerIds(), confirmingIds) + REMEDY + " with --lost-brokers";
+    }
+
+    /** The log can be a backup from before the first members. Brokers then keep no copy, but know their cluster and index. */
+    private @Nullable String findReasonWithoutMembers(MetadataImage image) {
+        List<Integer> brokerIds = image.getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .filter(brokerId -> !committedState.get().getEvidence(brokerId).declaredLost())
+                .toList();
+        Set<Integer> confirmingIds =
+                reports.selectReports(report -> report.acceptsImage(image)).keySet();
+        return BrokerQuorum.EMPTY.withDefaultMembers(brokerIds).hasMajority(confirmingIds::contains)
+                        || reports.selectReports(_ -> true).keySet().containsAll(brokerIds)
+                ? null
+                : describeWait(brokerIds, confirmingIds) + "start them on empty data directories";
+    }
+
+    private static String describeWait(List<Integer> brokerIds, Set<Integer> confirmingIds) {
+        return "all controllers have restarted, and wait until a majority of brokers " + brokerIds
+                + " confirms their metadata; so far " + confirmingIds
+                + " did. Start the others or, if their disks are lost, ";
     }
 
     /** A deposed controller also sees refusals, but its batch never commits. */
@@ -118,9 +145,11 @@ final class DescentGuard {
                     + ", or give that broker an empty data directory if this cluster is new";
         }
         // A broker with an emptied disk looks like the first of a new cluster, and can connect before the others.
-        return reports.selectReports(_ -> true).isEmpty()
+        // Fewer brokers than a topic needs therefore create none.
+        return reports.selectReports(_ -> true).size() < PartitionState.MIN_REPLICA_COUNT
                         || monotonicClockMs.getAsLong() - startMs < CLUSTER_CREATION_DELAY_MS
-                ? "the controllers wait for the first brokers"
+                ? "the controllers are empty, and wait for the first " + PartitionState.MIN_REPLICA_COUNT
+                        + " brokers before they create a cluster"
                 : null;
     }
 }

@@ -4,6 +4,7 @@ import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.runtime.NodeRuntime;
 import java.util.Collection;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges the health of brokers during one activation. Confined to the state thread. No safety rule depends on it.
+ * Judges the health of brokers during one activation. Confined to the state thread. No safety rule depends on its timeouts.
  *
  * <p>Time is measured on a clock that advances by at most two tick intervals per tick, so a controller that was paused
  * or overloaded does not count its own absence as the silence of brokers.
@@ -68,14 +69,19 @@ final class FailureDetector {
         int suspectCount = 0;
         for (BrokerState broker : brokers) {
             Health health = findHealth(broker);
-            if (health != null && broker.live() && !health.ended && !health.stopping) {
+            if (health == null || health.ended) {
+                continue;
+            }
+            if (broker.live() && !health.stopping) {
                 liveCount++;
                 suspectCount += isFailing(health) ? 1 : 0;
-                long probeIntervalMs = settings.sessionTimeoutMs() / 4;
-                if (!health.probing
-                        && observedMs - Math.max(health.lastHeardMs, health.lastProbeMs) > probeIntervalMs) {
-                    probeBroker(broker, health, settings.tickIntervalMs());
-                }
+            }
+            long probeIntervalMs = settings.sessionTimeoutMs() / 4;
+            // A recovered registration has no process ID, so a running process would pass as its successor.
+            if (!health.probing
+                    && !Generations.isRecoveredIncarnation(health.incarnation)
+                    && observedMs - Math.max(health.lastHeardMs, health.lastProbeMs) > probeIntervalMs) {
+                probeBroker(broker, health, settings.tickIntervalMs());
             }
         }
         if (suspectCount >= 2 && suspectCount * 4 > liveCount) {
@@ -170,6 +176,12 @@ final class FailureDetector {
             return "it has been unable to append for " + health.walStallMs + " ms";
         }
         return null;
+    }
+
+    /** Returns whether the broker's host has shown that the registered process no longer listens. */
+    boolean hasEnded(BrokerState broker) {
+        Health health = findHealth(broker);
+        return health != null && health.ended;
     }
 
     boolean isStopping(BrokerState broker) {

@@ -55,8 +55,14 @@ final class LeaderElections {
     void reconcilePartition(WriteBatch batch, PartitionId partitionId) {
         PartitionState partition = batch.getPartition(partitionId);
         BrokerIncarnation leader = partition.leader();
-        if (leader == null || !batch.getImage().isLive(leader)) {
-            List<BrokerIncarnation> candidates = listCleanCandidates(batch.getImage(), partition);
+        if (leader == null
+                || !batch.getImage().isLive(leader)
+                || !UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
+                        .isEmpty()) {
+            List<BrokerIncarnation> candidates =
+                    UnconfirmedBrokers.preventsCleanElection(batch.getState(), partitionId, partition)
+                            ? List.of()
+                            : listCleanCandidates(batch.getImage(), partition);
             if (!candidates.isEmpty()) {
                 electLeader(
                         batch, partitionId, selectLeader(batch, partition.replicas(), candidates), ElectionKind.CLEAN);

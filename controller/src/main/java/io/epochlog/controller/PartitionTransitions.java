@@ -44,7 +44,8 @@ final class PartitionTransitions {
                 state.minLogStartOffset(),
                 kind == ElectionKind.FORCED && featureVersion >= FeatureVersion.V2
                         ? addGap(state, epoch)
-                        : state.offsetGaps());
+                        : state.offsetGaps(),
+                state.originalReplicaCount());
     }
 
     /** Every record so far is less than the increment above the last epoch's start or above an earlier gap. */
@@ -74,11 +75,12 @@ final class PartitionTransitions {
                 state.lastForcedEpoch() == pendingEpoch ? epoch : state.lastForcedEpoch(),
                 state.lastRecoveryEpoch() == pendingEpoch ? epoch : state.lastRecoveryEpoch(),
                 state.minLogStartOffset(),
-                state.offsetGaps());
+                state.offsetGaps(),
+                targetReplicas.isEmpty() ? 0 : state.originalReplicaCount());
     }
 
     /** The assignment stays as it is, and so does the epoch. */
-    static PartitionState changeTarget(PartitionState state, List<Integer> targetReplicas) {
+    static PartitionState changeTarget(PartitionState state, List<Integer> targetReplicas, int featureVersion) {
         return new PartitionState(
                 state.replicas(),
                 targetReplicas,
@@ -90,7 +92,10 @@ final class PartitionTransitions {
                 state.lastForcedEpoch(),
                 state.lastRecoveryEpoch(),
                 state.minLogStartOffset(),
-                state.offsetGaps());
+                state.offsetGaps(),
+                state.targetReplicas().isEmpty() && featureVersion >= FeatureVersion.V3
+                        ? state.replicas().size()
+                        : state.originalReplicaCount());
     }
 
     /** R3. {@code lineage} does not contain {@code start} yet. */
@@ -143,7 +148,8 @@ final class PartitionTransitions {
                 state.lastForcedEpoch(),
                 state.lastRecoveryEpoch(),
                 minLogStartOffset,
-                offsetGaps);
+                offsetGaps,
+                state.originalReplicaCount());
     }
 
     static PartitionState deleteRecords(PartitionState state, long minLogStartOffset) {
@@ -158,7 +164,8 @@ final class PartitionTransitions {
                 state.lastForcedEpoch(),
                 state.lastRecoveryEpoch(),
                 minLogStartOffset,
-                state.offsetGaps());
+                state.offsetGaps(),
+                state.originalReplicaCount());
     }
 
     /** R5: the new version tells the leader that its proposal can never succeed. */

@@ -56,7 +56,10 @@ final class Reassignments {
         if (partition.targetReplicas().isEmpty()) {
             batch.addRecord(new ControllerRecord.PutOriginalReplicas(partitionId, partition.replicas()));
         }
-        batch.putPartition(partitionId, PartitionTransitions.changeTarget(partition, targetReplicas));
+        batch.putPartition(
+                partitionId,
+                PartitionTransitions.changeTarget(
+                        partition, targetReplicas, batch.getImage().getFeatureVersion()));
         candidates.add(partitionId);
     }
 

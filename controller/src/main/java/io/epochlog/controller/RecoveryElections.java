@@ -60,8 +60,10 @@ final class RecoveryElections {
                 new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), receivedMs));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
-        if (isDecidable(batch.getState(), partitionId, partition, validReports)
-                || isDecidableAfterRecovery(batch.getState(), partition, validReports)) {
+        if (UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
+                        .isEmpty()
+                && (isDecidable(batch.getState(), partitionId, partition, validReports)
+                        || isDecidableAfterRecovery(batch.getState(), partition, validReports))) {
             completeElection(batch, partitionId, selectHighest(batch, partition, validReports), ElectionKind.RECOVERY);
         }
     }
@@ -115,6 +117,13 @@ final class RecoveryElections {
         if (partition.leader() != null) {
             throw new RequestException(
                     ControllerError.ELECTION_NOT_NEEDED, "the partition is led by broker " + partition.leader());
+        }
+        List<Integer> awaitedIds = UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId);
+        if (!awaitedIds.isEmpty()) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER,
+                    "brokers " + awaitedIds
+                            + " have not confirmed the metadata since all controllers restarted; start them, or run 'epochlog broker declare-lost', and retry");
         }
         List<BrokerIncarnation> liveReplicas =
                 LeaderElections.listLiveIncarnations(batch.getImage(), partition.replicas());

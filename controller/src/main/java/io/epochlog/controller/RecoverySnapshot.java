@@ -7,6 +7,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
@@ -27,8 +28,12 @@ public final class RecoverySnapshot {
     private final int generation;
     private final List<Integer> brokerIds;
     private final Set<Integer> lostBrokerIds;
+    private final long sourceBarrier;
 
-    private RecoverySnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
+    private RecoverySnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds, long recoveryBarrier) {
+        MetadataHistory history = image.getHistory();
+        sourceBarrier = Math.max(
+                recoveryBarrier, history.isGenerationStable() ? history.lastBarrier() : history.stableBarrier());
         brokerIds = image.getBrokers().stream()
                 .map(broker -> broker.identity().brokerId())
                 .toList();
@@ -36,9 +41,10 @@ public final class RecoverySnapshot {
         this.lostBrokerIds = lostBrokerIds;
     }
 
-    /** Returns a snapshot of the metadata log. */
-    public static ByteBuffer encodeSnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
-        RecoverySnapshot snapshot = new RecoverySnapshot(image, generation, lostBrokerIds);
+    /** Returns a snapshot of the metadata log. {@code recoveryBarrier} is the highest of the brokers that took part. */
+    public static ByteBuffer encodeSnapshot(
+            MetadataImage image, int generation, Set<Integer> lostBrokerIds, long recoveryBarrier) {
+        RecoverySnapshot snapshot = new RecoverySnapshot(image, generation, lostBrokerIds, recoveryBarrier);
         image.toRecords().forEach(snapshot::convertRecord);
         snapshot.records.add(new ControllerRecord.SetNextProducerId(Generations.getFirstProducerId(generation)));
         snapshot.records.add(new ControllerRecord.SetFirstEpoch(Generations.getFirstEpoch(generation)));
@@ -50,7 +56,7 @@ public final class RecoverySnapshot {
         switch (record) {
             case MetadataRecord.BeginActivation _ -> {}
             case MetadataRecord.SetBarriers _ ->
-                changeImage(new MetadataRecord.SetBarriers(Generations.getFirstIndex(generation), 0));
+                changeImage(new MetadataRecord.SetBarriers(Generations.getFirstIndex(generation), sourceBarrier));
             case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) ->
                 changeImage(new MetadataRecord.SetBrokerQuorum(
                         quorum.withDefaultMembers(brokerIds).removeMembers(lostBrokerIds::contains)));
@@ -89,14 +95,23 @@ public final class RecoverySnapshot {
                         ElectionKind.FENCE,
                         FeatureVersion.V2)));
         if (!partition.targetReplicas().isEmpty()) {
-            // A reassignment appends its replicas to the assignment, so the original ones are a prefix.
-            int originalCount = replicas.size();
-            while (originalCount > PartitionState.MIN_REPLICA_COUNT
-                    && partition.targetReplicas().contains(replicas.get(originalCount - 1))) {
-                originalCount--;
-            }
-            records.add(new ControllerRecord.PutOriginalReplicas(partitionId, replicas.subList(0, originalCount)));
+
+            records.add(new ControllerRecord.PutOriginalReplicas(
+                    partitionId, replicas.subList(0, countOriginalReplicas(expanded))));
         }
+    }
+
+    /** A reassignment that began below feature version 3 has no count. The estimate is never below the size of its target. */
+    private static int countOriginalReplicas(PartitionState partition) {
+        if (partition.originalReplicaCount() > 0) {
+            return partition.originalReplicaCount();
+        }
+        int count = partition.replicas().size();
+        while (count > partition.targetReplicas().size()
+                && partition.targetReplicas().contains(partition.replicas().get(count - 1))) {
+            count--;
+        }
+        return count;
     }
 
     private BrokerIncarnation convertMember(BrokerIncarnation member) {

@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -92,13 +94,14 @@ final class ReplicaPlacer {
             for (Node node : selected) {
                 failedCount += node.live ? 0 : 1;
             }
-            selected.add(selectFollower(selected, failedCount >= replicationFactor - 2));
+            boolean mustBeLive = failedCount >= replicationFactor - 2;
+            selected.add(selectFollower(selected, node -> node.live || !mustBeLive));
         }
         return selected.stream().map(node -> node.brokerId).toList();
     }
 
-    /** Returns {@code replicas} with another broker at the index of each one that is being decommissioned. */
-    List<Integer> replaceReplicas(List<Integer> replicas) {
+    /** Returns {@code replicas} with an eligible broker at the index of each one that is being decommissioned. */
+    List<Integer> replaceReplicas(List<Integer> replicas, IntPredicate isEligible) {
         checkCapacity(replicas.size());
         List<Node> selected = new ArrayList<>(
                 replicas.stream().map(nodesById::get).filter(Objects::nonNull).toList());
@@ -109,12 +112,28 @@ final class ReplicaPlacer {
             } else {
                 selected.add(
                         selected.isEmpty()
-                                ? leaderOrder.get(nextLeaderIndex++ % leaderOrder.size())
-                                : selectFollower(selected, false));
+                                ? selectLeader(isEligible)
+                                : selectFollower(selected, node -> isEligible.test(node.brokerId)));
                 result.add(selected.getLast().brokerId);
             }
         }
         return result;
+    }
+
+    private Node selectLeader(IntPredicate isEligible) {
+        for (int remaining = leaderOrder.size(); remaining > 0; remaining--) {
+            Node node = leaderOrder.get(nextLeaderIndex++ % leaderOrder.size());
+            if (isEligible.test(node.brokerId)) {
+                return node;
+            }
+        }
+        throw createNoTargetException();
+    }
+
+    private static RequestException createNoTargetException() {
+        return new RequestException(
+                ControllerError.INVALID_REPLICATION_FACTOR,
+                "every broker that could take a replica has a full disk or was declared lost; free disk space or add a broker");
     }
 
     private void checkCapacity(int replicationFactor) {
@@ -127,7 +146,7 @@ final class ReplicaPlacer {
     }
 
     /** Searches outwards from the first replica, and beyond the span only for a missing rack, host or live broker. */
-    private Node selectFollower(List<Node> selected, boolean mustBeLive) {
+    private Node selectFollower(List<Node> selected, Predicate<Node> isEligible) {
         boolean rackUnused = countDistinct(selected, node -> node.rack) < rackCount;
         boolean hostUnused = countDistinct(selected, node -> node.host) < hostCount;
         Candidate best = null;
@@ -140,13 +159,16 @@ final class ReplicaPlacer {
             }
             for (int direction = -1; direction <= 1; direction += 2) {
                 Node node = ring.get(Math.floorMod(selected.getFirst().ringIndex + direction * distance, ring.size()));
-                if (!selected.contains(node) && (node.live || !mustBeLive)) {
+                if (!selected.contains(node) && isEligible.test(node)) {
                     Candidate candidate = rateCandidate(node, selected);
                     best = best == null || candidate.isBetterThan(best) ? candidate : best;
                 }
             }
         }
-        Node follower = Objects.requireNonNull(best).node();
+        if (best == null) {
+            throw createNoTargetException();
+        }
+        Node follower = best.node();
         follower.followerCount++;
         follower.addedCount++;
         return follower;

@@ -73,12 +73,13 @@ final class WriteBatch {
 
     /**
      * Adds a record of feature version 3. Below that version the log cannot hold it, so only this controller applies it, when
-     * the entry commits. Call it only after adding another record, and once the operation can no longer fail.
+     * the entry commits. Call it only once the operation can no longer fail.
      */
     void addVersion3Record(ControllerRecord record) {
         if (getImage().getFeatureVersion() >= FeatureVersion.V3) {
             addRecord(record);
         } else {
+            advanceImageIndex();
             state.replayRecords(getImage().getIndex(), List.of(record));
             commitCallbacks.add(
                     () -> committedState.replayRecords(committedState.getImage().getIndex(), List.of(record)));
@@ -86,7 +87,7 @@ final class WriteBatch {
     }
 
     /** Makes the image's index increase with this entry, even if nothing in the image changes. */
-    void advanceImageIndex() {
+    private void advanceImageIndex() {
         if (records.stream().noneMatch(ControllerRecord.ChangeImage.class::isInstance)) {
             changeImage(new MetadataRecord.SetClusterId(
                     Objects.requireNonNull(getImage().getClusterId())));

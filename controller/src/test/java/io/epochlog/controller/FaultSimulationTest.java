@@ -15,8 +15,10 @@ import io.epochlog.testkit.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -58,7 +60,7 @@ class FaultSimulationTest {
                 image.getIndex() + 1,
                 List.of(new MetadataRecord.PutBroker(
                         new BrokerState(leader.identity(), leader.profile(), false, false))));
-        assertThatThrownBy(() -> checkUpdate(new MetadataUpdate(image, broken, List.of()), new HashMap<>()))
+        assertThatThrownBy(() -> checkUpdate(new MetadataUpdate(image, broken, List.of()), new HashMap<>(), Set.of()))
                 .isInstanceOf(AssertionError.class);
     }
 
@@ -66,11 +68,15 @@ class FaultSimulationTest {
         TestCluster cluster = new TestCluster(seed, 5, SETTINGS);
         UUID topicId = cluster.createTopic("t", 5);
         Map<Long, List<MetadataRecord>> imagesByIndex = new HashMap<>();
+        Set<Integer> unconfirmedIds = new HashSet<>();
         for (int step = 0; step < 60; step++) {
             injectFault(cluster, topicId);
             cluster.runForMs(1L << cluster.simulation.getRandom().nextInt(12));
+            cluster.controllers
+                    .values()
+                    .forEach(controller -> unconfirmedIds.addAll(controller.getUnconfirmedBrokerIds()));
             for (TestBroker broker : cluster.brokers.values()) {
-                broker.updates.forEach(update -> checkUpdate(update, imagesByIndex));
+                broker.updates.forEach(update -> checkUpdate(update, imagesByIndex, unconfirmedIds));
                 broker.updates.clear();
             }
         }
@@ -91,7 +97,9 @@ class FaultSimulationTest {
         return cluster;
     }
 
-    private static void checkUpdate(MetadataUpdate update, Map<Long, List<MetadataRecord>> imagesByIndex) {
+    /** {@code unconfirmedIds} were silent after a restart of all controllers, which can prevent a clean election. */
+    private static void checkUpdate(
+            MetadataUpdate update, Map<Long, List<MetadataRecord>> imagesByIndex, Set<Integer> unconfirmedIds) {
         MetadataImage image = update.image();
         assertThat(image.getIndex()).isGreaterThan(update.previousImage().getIndex());
         assertThat(image.toRecords().equals(imagesByIndex.computeIfAbsent(image.getIndex(), _ -> image.toRecords())))
@@ -100,6 +108,8 @@ class FaultSimulationTest {
             assertThat(
                             state.leader() == null
                                     ? state.isr().stream().noneMatch(image::isLive)
+                                            || state.isr().stream()
+                                                    .anyMatch(member -> unconfirmedIds.contains(member.brokerId()))
                                     : image.isLive(state.leader()))
                     .as("%s", state)
                     .isTrue();

@@ -7,7 +7,11 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** The feature version of new, upgraded and partly upgraded clusters. */
@@ -76,6 +80,41 @@ class FeatureUpgradeTest {
         restartAsOldRelease(3);
 
         assertThat(getFinalizeFailure()).contains("FinalizeUpgrade", "earlier release");
+    }
+
+    @Test
+    void marksLogFileBeforeTheFinalizationCommits() throws IOException {
+        int activeId = cluster.getActiveId();
+        TestCluster.CONTROLLER_IDS.stream()
+                .filter(id -> id != activeId)
+                .forEach(id -> cluster.simulation.getNode(id).pause());
+
+        assertThat(getFinalizeFailure()).contains("no active controller");
+        int formatVersion = cluster.simulation
+                .getNode(activeId)
+                .getDisk()
+                .readFile("raft/log")
+                .getInt(Integer.BYTES);
+        assertThat(formatVersion).isEqualTo(FeatureVersion.LATEST);
+    }
+
+    @Test
+    void backupFromBeforeFinalizationDoesNotActWithOnlyAnEmptiedBroker() {
+        Map<Integer, SimulatedDisk.Snapshot> backup = new TreeMap<>();
+        TestCluster.CONTROLLER_IDS.forEach(
+                id -> backup.put(id, cluster.simulation.getNode(id).getDisk().captureSnapshot()));
+        assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+        cluster.killBrokers(1, 2, 3);
+        backup.forEach((id, disk) -> {
+            cluster.simulation.getNode(id).losePower();
+            cluster.simulation.getNode(id).getDisk().restoreSnapshot(disk);
+            cluster.startController(id);
+        });
+        cluster.getBroker(1).wipeDisk();
+        cluster.getBroker(1).startProcess();
+        cluster.runForMs(5_000);
+
+        assertThat(cluster.getActiveId()).isEqualTo(-1);
     }
 
     @Test

@@ -76,7 +76,7 @@ class MessageFuzzTest {
         PeerListener listener = new PeerListener() {
             @Override
             public void handleMessage(ByteBuffer message) {
-                answers.add(ControllerMessage.CODEC.decode(message));
+                answers.add(ControllerMessage.CODEC.decode(message, FeatureVersion.LATEST));
             }
 
             @Override
@@ -92,7 +92,8 @@ class MessageFuzzTest {
             PeerConnection connection =
                     network.connect(activeId, cluster.voters.get(activeId), PeerService.CONTROL, listener);
             connection.send(heartbeat.duplicate());
-            connection.send(mutateBytes(BrokerMessage.CODEC.encode(messages.get(random.nextInt(messages.size())))));
+            connection.send(mutateBytes(
+                    BrokerMessage.CODEC.encode(messages.get(random.nextInt(messages.size())), FeatureVersion.LATEST)));
             cluster.runForMs(5);
             connection.close();
         }

@@ -12,6 +12,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** R8 and R9. Brokers 1, 2 and 3 are the replicas A, B and C; broker 4 only carries the operator's requests. */
@@ -115,6 +116,32 @@ class RecoveryElectionTest {
         cluster.cutPower(1, 2, 3);
         cluster.startBrokers(3);
         assertThat(describeRecovery().credibleBrokerIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void directoryThatReturnsIntactIsCredibleAgain() {
+        List<TestBroker> brokers = List.of(cluster.getBroker(1), cluster.getBroker(2), cluster.getBroker(3));
+        List<UUID> directoryIds =
+                brokers.stream().map(broker -> broker.directoryId).toList();
+        brokers.forEach(broker -> broker.walPosition = new WalPosition(1, 500));
+        cluster.runForMs(1_200);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            cluster.cutPower(1, 2, 3);
+            brokers.forEach(TestBroker::wipeDisk);
+            cluster.startBrokers(1, 2, 3);
+        }
+        assertStaysOffline();
+        cluster.cutPower(1, 2, 3);
+        for (TestBroker broker : brokers) {
+            broker.directoryId = directoryIds.get(broker.brokerId - 1);
+            broker.walPosition = new WalPosition(1, broker.brokerId == 1 ? 499 : 500);
+        }
+        cluster.getBroker(2).damagedPartitions = List.of(partitionId);
+        cluster.startBrokers(1, 2);
+        assertThat(describeRecovery().credibleBrokerIds()).isEmpty();
+
+        restartBroker(3, 0, 100);
+        waitForLeader(3);
     }
 
     @Test
@@ -223,6 +250,8 @@ class RecoveryElectionTest {
     void r9ForcesElectionOnlyOnLeaderlessPartition() {
         assertThat(forceElection(-1)).isEqualTo(ControllerError.ELECTION_NOT_NEEDED);
         cluster.cutPower(1, 2, 3);
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.TIMED_OUT);
+        declareLost(1);
         assertThat(forceElection(-1)).isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);
         cluster.getBroker(1).wipeDisk();
         cluster.getBroker(2).damagedPartitions = List.of(partitionId);

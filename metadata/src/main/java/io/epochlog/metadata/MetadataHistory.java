@@ -31,6 +31,27 @@ public record MetadataHistory(
         return Generations.extractFromIndex(stableBarrier) == Generations.extractFromIndex(lastBarrier);
     }
 
+    /**
+     * Returns a barrier that may have been acknowledged, so that a recovery must include it. The barrier before it is stable, so
+     * it does not come from a branch that ended earlier. Until its generation is stable, a recovered image keeps the last barrier of
+     * its source in {@code stableBarrier}.
+     */
+    public long getRecoveryBarrier() {
+        return isGenerationStable() ? Math.min(lastBarrier, stableBarrier + 1) : stableBarrier;
+    }
+
+    /** Returns whether this is a recovered history that has had no effect yet, and whose source lacked {@code recoveryBarrier}. */
+    public boolean lacksBarrier(long recoveryBarrier) {
+        return lacksBarrier(Generations.extractFromIndex(lastBarrier), stableBarrier, recoveryBarrier);
+    }
+
+    /** Like {@link #lacksBarrier(long)}. Release 0.2.0 recorded no source, which leaves {@code stableBarrier} at 0. */
+    public static boolean lacksBarrier(int generation, long stableBarrier, long recoveryBarrier) {
+        return Generations.extractFromIndex(stableBarrier) < generation
+                && stableBarrier > 0
+                && recoveryBarrier > stableBarrier;
+    }
+
     /** Returns whether this history, which ends at {@code lastIndex}, passes through an image. */
     boolean containsImage(long lastIndex, long activationId, long index) {
         long endIndex = lastIndex;

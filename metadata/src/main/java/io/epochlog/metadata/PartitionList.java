@@ -42,7 +42,8 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
                 reader.readInt(),
                 reader.readInt(),
                 reader.readLong(),
-                readGaps(reader));
+                readGaps(reader),
+                reader.readInt());
     }
 
     /** Replaces a partition, or appends one if {@code index} equals the size. */
@@ -76,6 +77,7 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
                     .writeLong(gap.endOffset())
                     .writeLong(gap.deletedOffset());
         }
+        writer.writeLong(state.originalReplicaCount());
         byte[] bytes = new byte[writer.getSize()];
         writer.toBuffer().get(bytes);
         return new PartitionList(encodedStates.withElement(index, bytes));

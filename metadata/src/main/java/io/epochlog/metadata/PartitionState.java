@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRecoveryEpoch the latest epoch that a recovery election assigned, or -1 (R9)
  * @param minLogStartOffset an operator deleted the records below this offset; every leader removes them before it serves
  * @param offsetGaps one for each election that was forced at feature version 2 or later, oldest first
+ * @param originalReplicaCount how many leading {@code replicas} predate the reassignment in progress; 0 if none or unknown
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -31,9 +32,38 @@ public record PartitionState(
         int lastForcedEpoch,
         int lastRecoveryEpoch,
         long minLogStartOffset,
-        @Since(2) List<OffsetGap> offsetGaps) {
+        @Since(2) List<OffsetGap> offsetGaps,
+        @Since(3) int originalReplicaCount) {
     /** The least number of replicas of a partition. */
     public static final int MIN_REPLICA_COUNT = 3;
+
+    /** Creates a state without {@code originalReplicaCount}. */
+    public PartitionState(
+            List<Integer> replicas,
+            List<Integer> targetReplicas,
+            @Nullable BrokerIncarnation leader,
+            int epoch,
+            int version,
+            List<BrokerIncarnation> isr,
+            @Nullable LineageEntry lastStart,
+            int lastForcedEpoch,
+            int lastRecoveryEpoch,
+            long minLogStartOffset,
+            List<OffsetGap> offsetGaps) {
+        this(
+                replicas,
+                targetReplicas,
+                leader,
+                epoch,
+                version,
+                isr,
+                lastStart,
+                lastForcedEpoch,
+                lastRecoveryEpoch,
+                minLogStartOffset,
+                offsetGaps,
+                0);
+    }
 
     /** Returns the assignment that the partition has, or is moving to. */
     public List<Integer> getFinalReplicas() {

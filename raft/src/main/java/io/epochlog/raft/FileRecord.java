@@ -49,7 +49,7 @@ sealed interface FileRecord {
     @WireTag(161)
     record CaughtUp() implements FileRecord {}
 
-    /** The applied feature version, from 2 on. It is also the log file's format version, which stops an earlier release. */
+    /** The highest feature version of any entry, from 2 on. It is also the log file's format version, which stops an earlier release. */
     @WireTag(162)
     record Version(int featureVersion) implements FileRecord {}
 }

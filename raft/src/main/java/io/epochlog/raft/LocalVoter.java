@@ -48,7 +48,7 @@ final class LocalVoter implements PeerLink.Listener {
                 new CatchUpGuard(config, this::createStatus),
                 new MembershipHistory(state, store),
                 new PeerLinks(runtime, config, this));
-        store.setEntryListener(context.memberships()::recordEntry);
+        store.setEntryListener(this::handleAppendedEntry);
         context.links().addLinks(context.memberships().getLatest().endpoints());
     }
 
@@ -188,10 +188,7 @@ final class LocalVoter implements PeerLink.Listener {
             clusterIdGuard.setClusterId(committedId);
             context.store().persistRecord(new FileRecord.ClusterId(committedId));
         }
-        if (context.listener().getFeatureVersion() > featureVersion) {
-            featureVersion = context.listener().getFeatureVersion();
-            context.store().persistRecord(new FileRecord.Version(featureVersion));
-        }
+        raiseFeatureVersion(context.listener().getFeatureVersion());
         // Only five voters consult the flag, and feature version 1 lacks the record.
         if (diskFlagged
                 && joined != null
@@ -199,6 +196,21 @@ final class LocalVoter implements PeerLink.Listener {
                 && context.memberships().getLatest().isLarge()) {
             diskFlagged = false;
             context.store().persistRecord(new FileRecord.CaughtUp());
+        }
+    }
+
+    /** An earlier release must not start on this log, because it could commit an entry that it cannot decode. */
+    private void handleAppendedEntry(FileRecord.Entry entry) {
+        context.memberships().recordEntry(entry);
+        if (entry.payload() != null) {
+            raiseFeatureVersion(context.listener().readFormatVersion(entry.payload()));
+        }
+    }
+
+    private void raiseFeatureVersion(int version) {
+        if (version > featureVersion) {
+            featureVersion = version;
+            context.store().persistRecord(new FileRecord.Version(version));
         }
     }
 

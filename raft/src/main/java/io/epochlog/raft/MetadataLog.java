@@ -84,6 +84,11 @@ public interface MetadataLog {
             return FeatureVersion.V1;
         }
 
+        /** Returns the feature version that a release needs to decode {@code entry}. */
+        default int readFormatVersion(ByteBuffer entry) {
+            return FeatureVersion.V1;
+        }
+
         /** Returns the cluster ID in the applied state, or null if it has none yet. It never changes once set. */
         default @Nullable UUID getClusterId() {
             return null;

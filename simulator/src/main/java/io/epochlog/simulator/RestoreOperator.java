@@ -32,12 +32,13 @@ final class RestoreOperator {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final Set<Long> producerIds;
-    private final List<Backup> backups = new ArrayList<>();
+    private final List<Map<Integer, SimulatedDisk.Snapshot>> backups = new ArrayList<>();
     private final Set<String> acknowledgedUserNames = new TreeSet<>();
     private @Nullable CompletableFuture<ClusterRecovery.Result> attempt;
     private int recoveringId;
     private int recoveredGeneration;
     private boolean restored;
+    private List<Integer> absentBrokerIds = List.of();
     private long faultsEndMs = Long.MAX_VALUE;
 
     /** {@code producerIds} are those allocated so far, shared with the producers. */
@@ -51,15 +52,14 @@ final class RestoreOperator {
 
     /** Takes the backup that precedes every topic and producer ID. */
     void backUpNewCluster() {
-        if (simulation.tryRunUntil(this::isQuorumComplete, 500)) {
+        if (simulation.tryRunUntil(this::isRecoveryPossible, 500)) {
             backUpControllers();
         }
     }
 
     void backUpControllers() {
-        if (isQuorumComplete()) {
-            // The disks can hold one entry that no controller has applied yet.
-            backups.add(new Backup(cluster.getImage().getHistory().lastBarrier() + 1, cluster.backUpControllers()));
+        if (isRecoveryPossible()) {
+            backups.add(cluster.backUpControllers());
         }
     }
 
@@ -77,21 +77,16 @@ final class RestoreOperator {
         faultsEndMs = simulation.getNowMs();
     }
 
-    /** Stays inside the fault model: the backup lacks a change that a majority of brokers has persisted. */
     private void restoreControllers() {
-        long stableBarrier = cluster.getImage().getHistory().stableBarrier();
-        List<Backup> oldBackups = backups.stream()
-                .filter(backup -> backup.maxBarrier() < stableBarrier)
-                .toList();
-        if (isQuorumComplete() && !oldBackups.isEmpty()) {
+
+        if (isRecoveryPossible() && !backups.isEmpty()) {
             restored = true;
-            cluster.restoreControllers(
-                    oldBackups.get(random.nextInt(oldBackups.size())).disks());
+            cluster.restoreControllers(backups.get(random.nextInt(backups.size())));
         }
     }
 
     private void loseControllers() {
-        if (isQuorumComplete() && simulation.getNowMs() < faultsEndMs) {
+        if (isRecoveryPossible() && simulation.getNowMs() < faultsEndMs) {
             restored = true;
             cluster.restoreControllers(Map.of());
             if (random.nextBoolean()) {
@@ -102,13 +97,12 @@ final class RestoreOperator {
         }
     }
 
-    /** Brokers that a forced election removed from the majority, and that return with old metadata, are outside the fault model. */
-    private boolean isQuorumComplete() {
+    /** Before the first members have persisted the metadata, no recovery is possible. */
+    private boolean isRecoveryPossible() {
         BrokerQuorum quorum = cluster.getImage().getHistory().quorum();
         return !restored
                 && cluster.findActiveControllerId() >= 0
-                && quorum.memberIds().equals(cluster.getBrokerIds())
-                && quorum.previousMemberIds().isEmpty();
+                && !quorum.memberIds().isEmpty();
     }
 
     private void allocateProducerIds() {
@@ -138,13 +132,15 @@ final class RestoreOperator {
     private void pollCluster() {
         simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
         if (attempt == null) {
-            if ((restored || isRecoveredLogLost() || isConfirmationOverdue()) && cluster.findInactiveReason() != null) {
+            if ((restored || isRecoveredLogLost() || isRefusedByAbsentBroker() || isConfirmationOverdue())
+                    && cluster.findInactiveReason() != null) {
                 restored = true;
                 startAttempt();
             }
         } else if (attempt.state() == Future.State.SUCCESS) {
             checkUsers(attempt.resultNow().image());
             recoveredGeneration = attempt.resultNow().generation();
+            absentBrokerIds = attempt.resultNow().absentBrokerIds();
             attempt = null;
             restored = false;
             cluster.endRecovery();
@@ -170,6 +166,14 @@ final class RestoreOperator {
                 && (reason.contains("are halted") || reason.contains("have no metadata"));
     }
 
+    /** A broker that took no part in the recovery can have a change that the others lacked. */
+    private boolean isRefusedByAbsentBroker() {
+        String reason = String.valueOf(cluster.findInactiveReason());
+        return !cluster.getImage().getHistory().isGenerationStable()
+                && absentBrokerIds.stream()
+                        .anyMatch(brokerId -> reason.contains("from that of brokerId=" + brokerId + " "));
+    }
+
     /** Without a forced election, controllers that only restarted must become active without an operator. */
     private boolean isConfirmationOverdue() {
         return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs
@@ -189,6 +193,4 @@ final class RestoreOperator {
     private int pickBrokerId() {
         return random.nextInt(cluster.getBrokerIds().size());
     }
-
-    private record Backup(long maxBarrier, Map<Integer, SimulatedDisk.Snapshot> disks) {}
 }

@@ -157,10 +157,7 @@ public final class SeedRun {
                 }
             }
         }
-        // An old broker disk together with the loss of all controllers is outside the fault model.
-        if (kinds.contains(FaultKind.ROLLED_BACK_DISK)) {
-            kinds.remove(FaultKind.CONTROLLER_RESTORE);
-        }
+
         // Few runs allow this fault, so all of them get it.
         kinds.remove(FaultKind.DAMAGE_ON_ALL_BROKERS);
         if (ReplicaDamage.isCompatibleWith(kinds)) {

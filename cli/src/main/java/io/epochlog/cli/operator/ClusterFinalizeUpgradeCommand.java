@@ -1,5 +1,6 @@
 package io.epochlog.cli.operator;
 
+import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.cli.OutputOptions;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -22,7 +23,14 @@ public final class ClusterFinalizeUpgradeCommand implements Runnable {
     @Override
     public void run() {
         int featureVersion = ClusterView.queryCluster(connection, cluster -> {
-            cluster.executeRequest(new OperatorRequest.FinalizeUpgrade());
+            try {
+                cluster.executeRequest(new OperatorRequest.FinalizeUpgrade());
+            } catch (CommandException e) {
+                throw new CommandException(
+                        e.getMessage()
+                                + ". After a timeout or a lost connection the upgrade may still be finalized: repeat the command, and do not roll back",
+                        e);
+            }
             return FeatureVersion.LATEST;
         });
         output.print(

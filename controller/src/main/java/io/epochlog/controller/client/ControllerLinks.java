@@ -17,8 +17,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,7 @@ final class ControllerLinks {
     private final long timeoutTicks;
     private final Listener listener;
     private final List<Link> links = new ArrayList<>();
-    private final Set<Integer> configuredIds;
+
     private final Map<Integer, Endpoint> endpoints;
     private @Nullable Link activeLink;
     private ControllerMessage.Status activeStatus = ControllerMessage.Status.STANDBY;
@@ -47,9 +47,9 @@ final class ControllerLinks {
         this.timeoutTicks =
                 Math.max(2 * TICKS_PER_PING, settings.controllerTimeoutMs() / settings.heartbeatIntervalMs());
         this.listener = listener;
-        configuredIds = Set.copyOf(controllers.keySet());
+
         endpoints = new TreeMap<>(controllers);
-        endpoints.keySet().forEach(controllerId -> links.add(new Link(controllerId)));
+        endpoints.forEach((controllerId, endpoint) -> links.add(new Link(controllerId, endpoint)));
     }
 
     /** Returns a view, ordered by ID, of the configured controllers and of those that they have named. */
@@ -116,8 +116,8 @@ final class ControllerLinks {
     }
 
     private void addController(int controllerId, Endpoint endpoint) {
-        if (!configuredIds.contains(controllerId) && endpoints.put(controllerId, endpoint) == null) {
-            links.add(new Link(controllerId));
+        if (endpoints.putIfAbsent(controllerId, endpoint) == null) {
+            links.add(new Link(controllerId, endpoint));
         }
     }
 
@@ -148,24 +148,47 @@ final class ControllerLinks {
 
     private final class Link implements PeerListener {
         private final int controllerId;
+        private final Endpoint initialEndpoint;
+        /** The addresses of all controllers, as this one last announced them. */
+        private Map<Integer, Endpoint> announcedEndpoints = Map.of();
+
+        private boolean hasAnswered;
 
         private @Nullable PeerConnection connection;
         private ControllerMessage.Status status = ControllerMessage.Status.STANDBY;
         private MetadataReport sentReport = MetadataReport.EMPTY;
         private long silentTicks;
 
-        Link(int controllerId) {
+        Link(int controllerId, Endpoint initialEndpoint) {
+            this.initialEndpoint = initialEndpoint;
             this.controllerId = controllerId;
         }
 
         void sendPing() {
             if (connection == null) {
+                if (!hasAnswered) {
+                    selectNextEndpoint();
+                }
+                hasAnswered = false;
                 connection = network.connect(
                         controllerId, Objects.requireNonNull(endpoints.get(controllerId)), PeerService.CONTROL, this);
                 silentTicks = 0;
             }
             sentReport = listener.createReport();
             sendMessage(new BrokerMessage.Ping(sentReport, false));
+        }
+
+        /** A replaced controller can have a new address, and any announcement can be outdated, so all are tried in turn. */
+        private void selectNextEndpoint() {
+            List<Endpoint> candidates = Stream.concat(
+                            Stream.of(initialEndpoint),
+                            links.stream()
+                                    .flatMap(link -> Stream.ofNullable(link.announcedEndpoints.get(controllerId))))
+                    .distinct()
+                    .toList();
+            endpoints.put(
+                    controllerId,
+                    candidates.get((candidates.indexOf(endpoints.get(controllerId)) + 1) % candidates.size()));
         }
 
         void sendMessage(BrokerMessage message) {
@@ -177,11 +200,13 @@ final class ControllerLinks {
             ControllerMessage message =
                     Objects.requireNonNull(connection).decodeMessage(ControllerMessage.CODEC, bytes);
             silentTicks = 0;
+            hasAnswered = true;
             if (message instanceof ControllerMessage.Status newStatus) {
                 status = newStatus;
                 selectActiveLink();
             } else if (message instanceof ControllerMessage.Controllers controllers) {
-                controllers.endpoints().forEach(ControllerLinks.this::addController);
+                announcedEndpoints = controllers.endpoints();
+                announcedEndpoints.forEach(ControllerLinks.this::addController);
             } else if (Generations.extractFromIndex(status.activationIndex()) >= listener.getMinimumGeneration()) {
                 listener.handleMessage(message);
             }

@@ -5,6 +5,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.runtime.disk.RecordFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -68,19 +69,39 @@ final class MetadataFile {
         RecordFile<FileEntry> openFile = file;
         file = null;
         try {
-            if (openFile == null || changes == null || openFile.getSizeBytes() > rewriteThresholdBytes) {
+            if (openFile == null
+                    || changes == null
+                    || !isAtPath(openFile)
+                    || openFile.getSizeBytes() > rewriteThresholdBytes) {
                 rewriteFile(content);
             } else {
                 openFile.appendRecord(createEntry(
                         content,
                         new RecordList(changes).encodePayload(content.image().getFeatureVersion())));
                 openFile.sync();
-                file = openFile;
+                if (isAtPath(openFile)) {
+                    file = openFile;
+                } else {
+                    rewriteFile(content);
+                }
             }
         } finally {
             if (openFile != null && !openFile.equals(file)) {
                 openFile.close();
             }
+        }
+    }
+
+    /** Returns whether the file that was last written has since been deleted, truncated or replaced. */
+    boolean isLost() {
+        return file != null && !isAtPath(file);
+    }
+
+    private boolean isAtPath(RecordFile<FileEntry> openFile) {
+        try (DiskFile found = disk.openForReading(PATH, false)) {
+            return found.getSize() == openFile.getSizeBytes();
+        } catch (IOException _) {
+            return false;
         }
     }
 

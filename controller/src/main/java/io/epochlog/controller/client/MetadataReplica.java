@@ -46,7 +46,8 @@ final class MetadataReplica {
                 receivedImage.getHistory().getActivationId(),
                 receivedImage.getIndex(),
                 Math.max(minimumIndex, receivedImage.getIndex()),
-                store.getPersistedBarrier());
+                store.getPersistedBarrier(),
+                receivedImage.getHistory().getRecoveryBarrier());
     }
 
     void raiseMinimumIndex(long index) {
@@ -78,6 +79,7 @@ final class MetadataReplica {
     private void advanceImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
         if (image.getIndex() <= receivedImage.getIndex()
                 || image.getGeneration() < store.getGeneration()
+                || image.getHistory().lacksBarrier(receivedImage.getHistory().getRecoveryBarrier())
                 || !image.descendsFrom(receivedImage)) {
             return;
         }

@@ -24,6 +24,7 @@ final class MetadataStore {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataStore.class);
     private static final int MAX_PENDING_RECORDS = 50_000;
     private static final long RETRY_DELAY_MS = 500;
+    private static final long FILE_CHECK_INTERVAL_MS = 500;
 
     private final EventLoop loop;
     private final EventLoop diskLoop;
@@ -39,6 +40,7 @@ final class MetadataStore {
     private boolean dirty;
     private boolean writing;
     private boolean failing;
+    private boolean checking;
 
     /** Reads the file, which blocks. {@code writeListener} runs when {@link #getPersistedBarrier} has risen. */
     MetadataStore(NodeRuntime runtime, Runnable writeListener) {
@@ -51,6 +53,9 @@ final class MetadataStore {
         content = file.readContent();
         // After a crash of the process, the end of the file may be only in the page cache.
         persistedBarrier = hasImage() ? 0 : MetadataReport.NO_IMAGE;
+        loop.repeatEveryMs(FILE_CHECK_INTERVAL_MS, this::checkFile);
+        // The first write opens the file, which the periodic check needs.
+        dirty = hasImage();
     }
 
     boolean hasImage() {
@@ -134,6 +139,20 @@ final class MetadataStore {
                 loop.execute(() -> retryWrite(e, callbacks));
             }
         });
+    }
+
+    private void checkFile() {
+        if (!checking) {
+            checking = true;
+            computeOnDiskThread(file::isLost, lost -> {
+                checking = false;
+                if (lost) {
+                    LOG.warn("{} was deleted or replaced; writing it again", MetadataFile.PATH);
+                    dirty = true;
+                    flushChanges();
+                }
+            });
+        }
     }
 
     private void putContent(MetadataFile.Content newContent) {

@@ -86,6 +86,7 @@ final class RecoveryResponder implements PeerListener {
                 image.getHistory().stableBarrier(),
                 image.getHistory().quorum(),
                 endpoints,
-                imageRequested ? RecordList.encodeImage(image) : List.of());
+                imageRequested ? RecordList.encodeImage(image) : List.of(),
+                image.getHistory().getRecoveryBarrier());
     }
 }

@@ -73,7 +73,7 @@ public sealed interface ControllerMessage {
     record SnapshotChunk(long imageIndex, int chunkIndex, int chunkCount, ByteBuffer records)
             implements ControllerMessage {}
 
-    /** Names the controllers of a quorum of five, which the broker's configuration may predate. */
+    /** Names the controllers and their addresses, which the broker's configuration may predate. */
     @WireTag(160)
     @Since(2)
     record Controllers(Map<Integer, Endpoint> endpoints) implements ControllerMessage {}

@@ -1,6 +1,7 @@
 package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.runtime.codec.Since;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param activationId identifies, with {@code imageIndex}, the broker's newest image
  * @param highestIndex the highest index that the broker has acted on; after a restart it can exceed {@code imageIndex}
  * @param persistedBarrier the last barrier that is known to be durable, or {@link #NO_IMAGE}
+ * @param recoveryBarrier see {@link io.epochlog.metadata.MetadataHistory#getRecoveryBarrier}
  */
 public record MetadataReport(
         @Nullable UUID clusterId,
@@ -19,9 +21,15 @@ public record MetadataReport(
         long activationId,
         long imageIndex,
         long highestIndex,
-        long persistedBarrier) {
+        long persistedBarrier,
+        @Since(3) long recoveryBarrier) {
     public static final long NO_IMAGE = -1;
-    public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE);
+    public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE, 0);
+
+    /** Returns whether {@code image} is of the broker's cluster, and has everything that the broker has seen. */
+    public boolean acceptsImage(MetadataImage image) {
+        return clusterId != null && clusterId.equals(image.getClusterId()) && !refusesImage(image);
+    }
 
     /** Returns whether {@code image} is of the broker's cluster, but lacks something that the broker has seen. */
     public boolean refusesImage(MetadataImage image) {
@@ -29,6 +37,7 @@ public record MetadataReport(
                 && clusterId.equals(image.getClusterId())
                 && (generation > image.getGeneration()
                         || highestIndex > image.getIndex()
+                        || image.getHistory().lacksBarrier(recoveryBarrier)
                         || !image.descendsFrom(activationId, imageIndex));
     }
 }

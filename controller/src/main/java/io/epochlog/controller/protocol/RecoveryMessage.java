@@ -2,6 +2,7 @@ package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ public sealed interface RecoveryMessage {
      * @param promised whether the queried generation was above all that the broker knew, and is now durable
      * @param highestGeneration the highest generation that the broker knew before, or that its epochs may have reached
      * @param recordLists if requested, the image as the payloads of {@link RecordList}s
+     * @param recoveryBarrier see {@link io.epochlog.metadata.MetadataHistory#getRecoveryBarrier}
      */
     @WireTag(4)
     record StoredImage(
@@ -41,6 +43,7 @@ public sealed interface RecoveryMessage {
             long stableBarrier,
             BrokerQuorum quorum,
             Map<Integer, Endpoint> brokerEndpoints,
-            List<ByteBuffer> recordLists)
+            List<ByteBuffer> recordLists,
+            @Since(3) long recoveryBarrier)
             implements RecoveryMessage {}
 }

@@ -8,9 +8,11 @@ import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.raft.OfflineLog;
 import io.epochlog.raft.RaftSettings;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
@@ -51,6 +53,8 @@ public final class ClusterRecovery {
     private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
 
     private final Map<Integer, StoredImage> storedImages = new TreeMap<>();
+    /** The brokers that answered without an image. */
+    private final Set<Integer> emptyBrokerIds = new HashSet<>();
 
     private ClusterRecovery(NodeRuntime runtime, Options options, CompletableFuture<Result> result) throws IOException {
         this.result = result;
@@ -105,6 +109,10 @@ public final class ClusterRecovery {
         queryNodes(nodes, new RecoveryMessage.Query(0, false), answers -> {
             storedImages.putAll(answers);
             answers.keySet().forEach(brokerId -> endpoints.put(brokerId, Objects.requireNonNull(nodes.get(brokerId))));
+            if (storedImages.isEmpty() && areAllBrokersLost()) {
+                installImage(selectGeneration(), runtime.nodeId(), localImage);
+                return;
+            }
             checkAnswers();
             Map<Integer, Endpoint> remainingNodes =
                     new TreeMap<>(selectNewest().getValue().brokerEndpoints());
@@ -120,8 +128,15 @@ public final class ClusterRecovery {
         });
     }
 
-    /** A broker that has promised takes no further change from the old controllers, so none can become stable unseen. */
-    private void collectPromises() {
+    private boolean areAllBrokersLost() {
+        return localImage.getFeatureVersion() >= FeatureVersion.V2
+                && !localImage.getBrokers().isEmpty()
+                && localImage.getBrokers().stream()
+                        .allMatch(broker -> options.lostBrokerIds()
+                                .contains(broker.identity().brokerId()));
+    }
+
+    private int selectGeneration() {
         int generation = 1
                 + storedImages.values().stream()
                         .mapToInt(StoredImage::highestGeneration)
@@ -130,6 +145,12 @@ public final class ClusterRecovery {
             throw new OperatorException(
                     "generation=" + generation + " exceeds the limit of " + Generations.MAX_GENERATION);
         }
+        return generation;
+    }
+
+    /** A broker that has promised takes no further change from the old controllers, so none can become stable unseen. */
+    private void collectPromises() {
+        int generation = selectGeneration();
         queryNodes(endpoints, new RecoveryMessage.Query(generation, false), answers -> {
             answers.values().removeIf(answer -> !answer.promised());
             if (answers.isEmpty()) {
@@ -178,7 +199,8 @@ public final class ClusterRecovery {
             log.installSnapshot(
                     generation,
                     Generations.getFirstIndex(generation),
-                    RecoverySnapshot.encodeSnapshot(image, generation, options.lostBrokerIds()));
+                    RecoverySnapshot.encodeSnapshot(
+                            image, generation, options.lostBrokerIds(), getHighestRecoveryBarrier()));
         } catch (IOException e) {
             throw describeDiskFailure(e);
         }
@@ -205,7 +227,8 @@ public final class ClusterRecovery {
                                 + (localImage.getClusterId() != null
                                         ? "this controller's data directory"
                                         : "brokerId=" + selectNewest().getKey())
-                                + " belongs to clusterId=" + clusterId);
+                                + " belongs to clusterId=" + clusterId
+                                + ". Stop the nodes of the cluster that is not to be recovered, move their data directories away, and run the command again");
             }
             if (options.lostBrokerIds().contains(brokerId)) {
                 throw new OperatorException(
@@ -231,16 +254,42 @@ public final class ClusterRecovery {
                             + storedImages.keySet() + " " + action
                             + ". Start the others or, if their disks are lost, name them with --lost-brokers; then run the command again");
         }
+        // Two brokers can have acknowledged records on their own, after the others were declared lost.
+        List<Integer> silentIds = quorum.listBrokerIds().stream()
+                .filter(brokerId -> !storedImages.containsKey(brokerId) && !emptyBrokerIds.contains(brokerId))
+                .toList();
+        if (silentIds.size() >= 2) {
+            throw new OperatorException(
+                    "brokers " + silentIds + " did not answer, and may have newer metadata than brokers "
+                            + storedImages.keySet()
+                            + ". Start them or, if their disks are lost, name them with --lost-brokers; then run the command again");
+        }
     }
 
     private Map.Entry<Integer, StoredImage> selectNewest() {
-        return Collections.max(storedImages.entrySet(), Map.Entry.comparingByValue(IMAGE_ORDER));
+        long recoveryBarrier = getHighestRecoveryBarrier();
+        Comparator<StoredImage> completeImageOrder = Comparator.comparing(stored -> !MetadataHistory.lacksBarrier(
+                Generations.extractFromIndex(stored.imageIndex()), stored.stableBarrier(), recoveryBarrier));
+        return Collections.max(
+                storedImages.entrySet(), Map.Entry.comparingByValue(completeImageOrder.thenComparing(IMAGE_ORDER)));
+    }
+
+    private long getHighestRecoveryBarrier() {
+        return storedImages.values().stream()
+                .mapToLong(StoredImage::recoveryBarrier)
+                .max()
+                .orElse(0);
     }
 
     private void queryNodes(
             Map<Integer, Endpoint> nodes, RecoveryMessage.Query query, Consumer<Map<Integer, StoredImage>> nextStep) {
         QueryRound.queryNodes(runtime, nodes, query, options.timeoutMs(), answers -> {
             try {
+                answers.forEach((nodeId, answer) -> {
+                    if (answer instanceof RecoveryMessage.NoImage) {
+                        emptyBrokerIds.add(nodeId);
+                    }
+                });
                 nextStep.accept(selectStoredImages(answers));
             } catch (OperatorException e) {
                 result.completeExceptionally(e);

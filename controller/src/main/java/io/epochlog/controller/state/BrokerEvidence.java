@@ -1,6 +1,9 @@
 package io.epochlog.controller.state;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.runtime.codec.Since;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
@@ -29,11 +32,44 @@ public record BrokerEvidence(Registration registration, Losses losses, boolean d
      *
      * @param diskIncarnation for an empty, old or wholly damaged disk; 0 if none
      * @param partitionIncarnations for damage to single partitions, kept while it affects a recorded ISR member
+     * @param replacedDirectories kept while a recorded ISR member ran on them; they override the other components
      */
-    public record Losses(long diskIncarnation, Map<PartitionId, Long> partitionIncarnations) {
+    public record Losses(
+            long diskIncarnation,
+            Map<PartitionId, Long> partitionIncarnations,
+            @Since(3) List<ReplacedDirectory> replacedDirectories) {
+        public Losses(long diskIncarnation, Map<PartitionId, Long> partitionIncarnations) {
+            this(diskIncarnation, partitionIncarnations, List.of());
+        }
+
         /** Returns whether the broker lost data of the partition after it was the member {@code incarnation}. */
         public boolean hasLossAfter(PartitionId partitionId, long incarnation) {
+            for (ReplacedDirectory directory : replacedDirectories) {
+                if (directory.containsIncarnation(incarnation)) {
+                    return !directory.present()
+                            || directory.partitionIncarnations().getOrDefault(partitionId, 0L) > incarnation;
+                }
+            }
             return Math.max(diskIncarnation, partitionIncarnations.getOrDefault(partitionId, 0L)) > incarnation;
+        }
+    }
+
+    /**
+     * A data directory on which a range of incarnations ran before the broker started on another, such as an empty mount point.
+     *
+     * @param walPosition the highest position known of this directory
+     * @param partitionIncarnations as in {@link Losses}
+     * @param present whether the latest incarnation runs on it again
+     */
+    public record ReplacedDirectory(
+            UUID directoryId,
+            WalPosition walPosition,
+            long firstIncarnation,
+            long lastIncarnation,
+            Map<PartitionId, Long> partitionIncarnations,
+            boolean present) {
+        public boolean containsIncarnation(long incarnation) {
+            return firstIncarnation <= incarnation && incarnation <= lastIncarnation;
         }
     }
 }

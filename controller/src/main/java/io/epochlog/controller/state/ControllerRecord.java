@@ -1,5 +1,6 @@
 package io.epochlog.controller.state;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
@@ -7,6 +8,7 @@ import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** A change to the {@link ControllerState}. Brokers receive only the content of {@link ChangeImage}. */
@@ -59,4 +61,18 @@ public sealed interface ControllerRecord {
     @WireTag(301)
     @Since(3)
     record AddUnknownChanges(long connectionId, long previousIndex) implements ControllerRecord {}
+
+    /** R16: the brokers that have not compared their metadata with this log since all controllers restarted. */
+    @WireTag(302)
+    @Since(3)
+    record SetUnconfirmedBrokers(Set<Integer> brokerIds) implements ControllerRecord {}
+
+    /**
+     * A topic was deleted in the first entry after the image at {@code previousIndex}, and its partitions had the distinct
+     * {@code isrs}. An empty list means that none of them can acknowledge writes any more.
+     */
+    @WireTag(303)
+    @Since(3)
+    record PutPendingDeletion(String topicName, UUID topicId, long previousIndex, List<List<BrokerIncarnation>> isrs)
+            implements ControllerRecord {}
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -44,6 +45,8 @@ public final class ControllerState {
     private PSortedMap<PartitionId, Long> awaitedBarriers = TreePMap.empty();
 
     private RecentChanges recentChanges = RecentChanges.EMPTY;
+    private PSortedMap<String, ControllerRecord.PutPendingDeletion> pendingDeletions = TreePMap.empty();
+    private Set<Integer> unconfirmedBrokerIds = Set.of();
     private @Nullable String haltReason;
     private long lineageBytes;
     private int partitionCount;
@@ -73,6 +76,8 @@ public final class ControllerState {
         copy.awaitedBarriers = awaitedBarriers;
         copy.haltReason = haltReason;
         copy.recentChanges = recentChanges;
+        copy.pendingDeletions = pendingDeletions;
+        copy.unconfirmedBrokerIds = unconfirmedBrokerIds;
         return copy;
     }
 
@@ -100,6 +105,8 @@ public final class ControllerState {
         }
         if (image.getFeatureVersion() >= FeatureVersion.V3) {
             recentChanges.addRecords(records);
+            records.addAll(pendingDeletions.values());
+            records.add(new ControllerRecord.SetUnconfirmedBrokers(unconfirmedBrokerIds));
         }
         return new LogEntry(image.getIndex(), records).encodeEntry(image.getFeatureVersion());
     }
@@ -167,6 +174,15 @@ public final class ControllerState {
         return recentChanges;
     }
 
+    /** Returns the deletions that an ISR may not have applied, by topic name. */
+    public Map<String, ControllerRecord.PutPendingDeletion> getPendingDeletions() {
+        return pendingDeletions;
+    }
+
+    public Set<Integer> getUnconfirmedBrokerIds() {
+        return unconfirmedBrokerIds;
+    }
+
     public @Nullable String getHaltReason() {
         return haltReason;
     }
@@ -198,6 +214,11 @@ public final class ControllerState {
             case ControllerRecord.SetNextProducerId(long producerId) -> nextProducerId = producerId;
             case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch;
             case ControllerRecord.Halt(String reason) -> haltReason = reason;
+            case ControllerRecord.SetUnconfirmedBrokers(Set<Integer> brokerIds) -> unconfirmedBrokerIds = brokerIds;
+            case ControllerRecord.PutPendingDeletion deletion ->
+                pendingDeletions = deletion.isrs().isEmpty()
+                        ? pendingDeletions.minus(deletion.topicName())
+                        : pendingDeletions.plus(deletion.topicName(), deletion);
             case ControllerRecord.AddChange change -> recentChanges = recentChanges.addChange(change);
             case ControllerRecord.AddUnknownChanges changes -> recentChanges = recentChanges.addUnknownChanges(changes);
             case ControllerRecord.PutOriginalReplicas(PartitionId partitionId, List<Integer> replicas) ->

@@ -38,8 +38,12 @@ public record LogEntry(long label, List<ControllerRecord> records) {
         }
     }
 
+    public static int readFormatVersion(ByteBuffer bytes) {
+        return new WireReader(bytes).readInt();
+    }
+
     private static WireReader openEntry(ByteBuffer bytes) {
-        int formatVersion = new WireReader(bytes).readInt();
+        int formatVersion = readFormatVersion(bytes);
         if (formatVersion < FeatureVersion.V1 || formatVersion > FeatureVersion.LATEST) {
             throw new MalformedDataException("the metadata log has formatVersion=" + formatVersion
                     + ", but this release reads up to " + FeatureVersion.LATEST);

@@ -26,7 +26,13 @@ public final class InitProducerIdHandler {
 
     public InitProducerIdHandler(BrokerContext context) {
         this.context = context;
-        context.controller().addMetadataListener(_ -> allocateIfLow());
+        context.controller().addMetadataListener(update -> {
+            // R16: controllers that were restored from a backup can have issued the block twice.
+            if (update.image().getGeneration() != update.previousImage().getGeneration()) {
+                remainingIdCount = 0;
+            }
+            allocateIfLow();
+        });
         context.getLoop().repeatEveryMs(RETRY_DELAY_MS, this::allocateIfLow);
     }
 

@@ -7,6 +7,7 @@ import static io.epochlog.simulator.scenario.Scenario.D;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static io.epochlog.simulator.scenario.Scenario.TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerState;
@@ -17,8 +18,11 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -159,6 +163,8 @@ final class RecoveryScenarioTest {
             killNodes(scenario.cluster.listNodeIds());
             startNodes(List.of(A, B, C));
             loseAndRecoverControllers();
+            declareLost(A, D);
+            scenario.waitUntil(() -> scenario.getImage().getHistory().isGenerationStable());
             scenario.startBrokers(D);
         } else {
             scenario.waitUntil(() -> replies.size() == requests.size());
@@ -181,6 +187,8 @@ final class RecoveryScenarioTest {
         startNodes(List.of(A, B));
 
         loseAndRecoverControllers();
+        declareLost(A, C);
+        scenario.waitUntil(() -> scenario.getImage().getHistory().isGenerationStable());
         scenario.startBrokers(C);
         scenario.waitUntil(scenario.cluster::isHealthy);
         scenario.awaitLog("1:[0,10)", A, B, C);
@@ -258,8 +266,8 @@ final class RecoveryScenarioTest {
         scenario.commitRecords(A, 10);
         killNodes(scenario.cluster.listNodeIds());
         startNodes(List.of(C, 3, 4));
-
-        loseAndRecoverControllers();
+        scenario.cluster.restoreControllers(Map.of());
+        recoverCluster(B);
         scenario.runForMs(10_000);
         assertThat(scenario.listIsr()).containsExactly(A, B, C);
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
@@ -303,6 +311,39 @@ final class RecoveryScenarioTest {
         declareLost(B, A);
         scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
         scenario.awaitLog("1:[0,10)", B, C);
+    }
+
+    /** The record counts move the end of the WAL across several files. */
+    @ParameterizedTest(name = "batchCount={0}")
+    @ValueSource(ints = {3, 6, 9, 12, 15})
+    void brokerWithoutItsNewestWalFileIsNotElectedByARecovery(int batchCount) throws IOException {
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        for (int index = 1; index < batchCount; index++) {
+            scenario.commitRecords(A, 1);
+        }
+        SimulatedDisk disk = scenario.getNode(B).getDisk();
+        Map<String, ByteBuffer> previousContents = new HashMap<>();
+        for (String path : disk.listFiles("wal/")) {
+            previousContents.put(path, disk.readFile(path));
+        }
+        scenario.commitRecords(A, 1);
+        killNodes(scenario.cluster.listNodeIds());
+        for (String path : disk.listFiles("wal/")) {
+            if (!disk.readFile(path).equals(previousContents.get(path))) {
+                disk.deleteTree(path);
+            }
+        }
+
+        startNodes(List.of(B, C));
+        loseAndRecoverControllers();
+        scenario.startBrokers(B);
+        declareLost(B, A);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        scenario.recoverBrokers(A);
+        scenario.awaitLog("1:[0," + batchCount + ")", A, B, C);
     }
 
     @Test
@@ -398,12 +439,15 @@ final class RecoveryScenarioTest {
         scenario.waitUntil(() -> scenario.getState().targetReplicas().isEmpty());
         scenario.runForMs(500);
         scenario.cluster.restoreControllers(Map.of());
+        startNodes(List.of(A, B));
         runRecovery(100, Set.of()).join();
         killNodes(List.of(C, 3, 4));
         scenario.getNode(C).getDisk().restoreSnapshot(diskWithoutRecords);
         scenario.cluster.endRecovery();
 
         scenario.startBrokers(A, B, C);
+        declareLost(C, 3);
+        declareLost(C, 4);
         scenario.waitUntil(() -> scenario.describeLog(A).equals("no log"));
         assertThat(scenario.getNode(A).getDisk().listFiles("quarantine/")).isNotEmpty();
     }
@@ -441,6 +485,124 @@ final class RecoveryScenarioTest {
 
         scenario.recoverBrokers(A);
         scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
+    @Test
+    void restoredControllersElectNothingThatTwoSilentReplicasCouldContradict() {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C, D)));
+        scenario.runForMs(500);
+        Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
+        killNodes(List.of(C, D, 4));
+        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(500);
+        killNodes(List.of(A, B));
+        scenario.cluster.restoreControllers(backup);
+        startNodes(List.of(C, D, 4, 100, 101, 102));
+        scenario.runForMs(10_000);
+        scenario.getNode(scenario.cluster.findActiveControllerId()).kill();
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        startNodes(List.of(A, B));
+        assertInactive("does not descend");
+        recoverCluster();
+        scenario.awaitLog("1:[0,10)", A, B, C, D);
+    }
+
+    @Test
+    void brokersThatWereDeclaredLostCannotRecoverAlone() {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+        scenario.runForMs(500);
+        killNodes(List.of(A, B, C));
+        scenario.runForMs(500);
+        List.of(A, B, C).forEach(brokerId -> declareLost(D, brokerId));
+        executeRequest(D, CREATE_NEWER_TOPIC);
+        killNodes(scenario.cluster.listNodeIds());
+        scenario.cluster.restoreControllers(Map.of());
+        startNodes(List.of(A, B, C));
+
+        assertThatThrownBy(runRecovery(100, Set.of())::join).hasMessageContaining("brokers [3, 4] did not answer");
+    }
+
+    @ParameterizedTest(name = "silentBrokerKeepsRunning={0}")
+    @ValueSource(booleans = {false, true})
+    void changeThatOnlyTheSilentBrokerHoldsSurvivesRecovery(boolean silentBrokerKeepsRunning) {
+        scenario.runForMs(500);
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(B).getDisk().captureSnapshot();
+        scenario.getNode(C).kill();
+        executeRequest(A, CREATE_NEWER_TOPIC);
+        scenario.getNode(A).pause();
+        killNodes(silentBrokerKeepsRunning ? List.of(B) : List.of(A, B));
+        scenario.cluster.restoreControllers(Map.of());
+        scenario.getNode(B).getDisk().restoreSnapshot(oldDisk);
+        startNodes(List.of(B, C));
+        recoverCluster();
+        scenario.runForMs(5_000);
+
+        scenario.getNode(A).resume();
+        scenario.cluster.startNode(A);
+        assertInactive("does not descend from that of brokerId=0");
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
+    }
+
+    @Test
+    void emptiedBrokersFormNoClusterWhileAnIntactBrokerIsDown() {
+        killNodes(scenario.cluster.listNodeIds());
+        scenario.cluster.restoreControllers(Map.of());
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).getDisk().wipe());
+        startNodes(List.of(A, B, 100, 101, 102));
+
+        assertInactive("wait for the first 3 brokers");
+    }
+
+    @Test
+    void deletedCopiesOfTheMetadataAreRewritten() throws IOException {
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(2_000);
+        for (int brokerId : List.of(A, B, C)) {
+            scenario.getBroker(brokerId).runtime().disk().delete("metadata/image");
+        }
+        scenario.runForMs(1_000);
+        killNodes(scenario.cluster.listNodeIds());
+        startNodes(scenario.cluster.listNodeIds());
+
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
+    @Test
+    void controllersKeepTheirMetadataIfAllBrokersAreLost() {
+        scenario.runForMs(2_000);
+        killNodes(scenario.cluster.listNodeIds());
+        List.of(A, B, C)
+                .forEach(brokerId -> scenario.getNode(brokerId).getDisk().wipe());
+        startNodes(scenario.cluster.listNodeIds());
+        assertInactive("--lost-brokers");
+
+        recoverCluster(A, B, C);
+        scenario.startBrokers(A, B, C);
+        executeRequest(A, CREATE_NEWER_TOPIC);
+        assertThat(scenario.getImage().findTopic(TOPIC_ID)).isNotNull();
+    }
+
+    @ParameterizedTest(name = "targetCount={0}")
+    @ValueSource(ints = {3, 4, 5})
+    void cancellationAfterRecoveryRestoresTheOriginalReplicas(int targetCount) {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C, D)));
+        scenario.runForMs(500);
+        scenario.partitionNode(4, List.of(A, B, C, D));
+        executeRequest(
+                A,
+                new ControllerRequest.Reassign(
+                        PARTITION_ID, List.of(4, D, C, B, A).subList(0, targetCount)));
+        loseAndRecoverControllers();
+        scenario.runForMs(2_000);
+
+        executeRequest(A, new ControllerRequest.CancelReassignment(PARTITION_ID));
+        assertThat(scenario.getState().getFinalReplicas()).containsExactly(A, B, C, D);
     }
 
     @Test

@@ -1,0 +1,37 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A decommissioning moves no replica to a broker that cannot store it. */
+class DecommissionTargetTest {
+    @ParameterizedTest(name = "diskIsFull={0}")
+    @ValueSource(booleans = {false, true})
+    void skipsFullOrLostBroker(boolean diskIsFull) {
+        TestCluster cluster = new TestCluster(5);
+        List<PartitionId> partitionIds =
+                Stream.generate(() -> cluster.createPartition(1, 2, 3)).limit(4).toList();
+        if (diskIsFull) {
+            cluster.getBroker(4).diskFull = true;
+            cluster.runForMs(500);
+        } else {
+            cluster.killBrokers(4);
+            cluster.sendRequest(
+                    new ControllerRequest.DeclareLost(cluster.getBroker(4).getIdentity()));
+        }
+
+        assertThat(cluster.getError(new ControllerRequest.Decommission(1))).isEqualTo(ControllerError.NONE);
+        assertThat(partitionIds)
+                .extracting(partitionId -> cluster.getPartition(partitionId).getFinalReplicas())
+                .containsOnly(List.of(5, 2, 3));
+        assertThat(cluster.getError(new ControllerRequest.Decommission(2)))
+                .isEqualTo(ControllerError.INVALID_REPLICATION_FACTOR);
+    }
+}

@@ -1,0 +1,83 @@
+package io.epochlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A deletion or forced election does not succeed while the recorded ISR of brokers 1 to 3 can acknowledge writes. */
+class WriteFencingTest {
+    private final TestCluster cluster = new TestCluster(7);
+    private final PartitionId partitionId = cluster.createPartition(1, 2, 3);
+    private final ControllerRequest deletion = new ControllerRequest.DeleteTopic(partitionId.topicId());
+    private final ControllerRequest recreation = new ControllerRequest.CreateTopic(
+            cluster.createTopicId(), partitionId.topicId().toString(), 1, 3, List.of(), Map.of(), false);
+
+    @Test
+    void refusesDeletionUntilAnIsolatedMemberIsDeclaredLost() {
+        isolateBrokers(1, 2, 3);
+        cluster.runForMs(5_000);
+        assertRefused(deletion, "[1, 2, 3]");
+        assertThat(cluster.getPartition(partitionId)).isNotNull();
+
+        cluster.sendRequest(
+                new ControllerRequest.DeclareLost(cluster.getBroker(2).getIdentity()));
+        assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void deletionThatNoMemberReceivedBlocksRecreationAcrossFailover() {
+        isolateBrokers(1, 2, 3);
+        assertRefused(deletion, "[1, 2, 3]");
+        cluster.failOverController();
+        assertRefused(deletion, "[1, 2, 3]");
+        assertRefused(recreation, "[1, 2, 3]");
+
+        cluster.simulation.getNetwork().unblockAllLinks();
+        cluster.runForMs(5_000);
+        assertThat(cluster.getError(recreation)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void recreationWaitsForDeletionInProgress() {
+        cluster.getBroker(7).client.sendRequest(deletion, 5_000, _ -> {});
+
+        assertThat(cluster.getError(recreation)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void refusesForcedElectionUntilTheProcessOfAMemberHasEnded() {
+        ControllerRequest election = new ControllerRequest.ForceElection(partitionId, 3);
+        cluster.killBrokers(3);
+        cluster.waitUntil(() -> cluster.listIsrIds(partitionId).equals(List.of(1, 2)));
+        isolateBrokers(1, 2);
+        cluster.startBrokers(3);
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == -1);
+        assertRefused(election, "[1, 2]");
+
+        List.of(1, 2).forEach(brokerId -> cluster.getBroker(brokerId).node.kill());
+        cluster.simulation.getNetwork().unblockAllLinks();
+        cluster.failOverController();
+        cluster.runForMs(500);
+        assertThat(cluster.getError(election)).isEqualTo(ControllerError.NONE);
+    }
+
+    private void isolateBrokers(int... brokerIds) {
+        for (int brokerId : brokerIds) {
+            TestCluster.CONTROLLER_IDS.forEach(
+                    controllerId -> cluster.simulation.getNetwork().partition(brokerId, controllerId));
+        }
+    }
+
+    private void assertRefused(ControllerRequest request, String brokerIds) {
+        assertThat(cluster.sendRequest(request))
+                .isInstanceOfSatisfying(
+                        ControllerReply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("brokers " + brokerIds, "declare-lost"));
+    }
+}
