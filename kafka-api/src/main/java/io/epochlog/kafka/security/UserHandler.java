@@ -12,6 +12,7 @@ import io.epochlog.metadata.SecurityImage;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -182,10 +183,23 @@ public final class UserHandler {
                         "user=" + userName + " has no credential for mechanism=" + mechanismName);
             }
         }
+        if (context.settings().security().bootstrapUsers().containsKey(userName)
+                && change.upsertions().isEmpty()
+                && change.deletions().size()
+                        == context.getImage()
+                                .getSecurity()
+                                .getVerifiers(userName)
+                                .size()) {
+            return new ApiError(
+                    Errors.INVALID_REQUEST,
+                    "deleting user=" + userName
+                            + " would restore its bootstrap password; first remove client.sasl.bootstrap.user from all brokers");
+        }
         return null;
     }
 
-    private static ControllerRequest.AlterUser createAlteration(String userName, UserChange change) {
+    /** Replacing a credential changes the password, so the credentials that still accept the old one are removed. */
+    private ControllerRequest.AlterUser createAlteration(String userName, UserChange change) {
         Map<String, ScramVerifier> verifiers = new TreeMap<>();
         for (ScramCredentialUpsertion upsertion : change.upsertions()) {
             ScramMechanism mechanism = findMechanism(upsertion.mechanism()).orElseThrow();
@@ -194,7 +208,16 @@ public final class UserHandler {
                     ScramKeys.createVerifier(
                             mechanism, upsertion.salt(), upsertion.saltedPassword(), upsertion.iterations()));
         }
-        return new ControllerRequest.AlterUser(userName, verifiers, listRemovedMechanisms(change));
+        Set<String> storedMechanisms =
+                context.getImage().getSecurity().getVerifiers(userName).keySet();
+        return new ControllerRequest.AlterUser(
+                userName,
+                verifiers,
+                Collections.disjoint(storedMechanisms, verifiers.keySet())
+                        ? listRemovedMechanisms(change)
+                        : storedMechanisms.stream()
+                                .filter(name -> !verifiers.containsKey(name))
+                                .toList());
     }
 
     private static List<String> listRemovedMechanisms(UserChange change) {
