@@ -22,15 +22,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a controller that misses several brokers suspect itself first. It asks its standbys which brokers they hear, and
+ * Makes a controller that misses a broker suspect itself first. It asks its standbys which brokers they hear, and
  * passes the leadership of the log to one that hears more. Brokers that have really failed therefore cause no change of
  * controller. Runs while the controller leads the log, and is confined to the state thread.
  */
 final class ReachabilityCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ReachabilityCheck.class);
-
-    /** Failing one broker stops no writes. */
-    private static final int MIN_MISSING_COUNT = 2;
 
     private static final long QUERY_INTERVAL_MS = 100;
 
@@ -83,7 +80,7 @@ final class ReachabilityCheck {
     }
 
     private boolean isMissingBrokers() {
-        return countMissingBrokers(contactSource.get()) >= MIN_MISSING_COUNT;
+        return countMissingBrokers(contactSource.get()) > 0;
     }
 
     private long countMissingBrokers(Set<Integer> contactIds) {

@@ -150,4 +150,15 @@ class FailureDetectionTest {
             return state.isEpochStarted() && state.leader().brokerId() == 2;
         });
     }
+
+    @Test
+    void controllerThatMissesOneBrokerResignsInsteadOfFailingIt() {
+        TestCluster smallCluster = new TestCluster(3);
+        smallCluster.simulation.getNetwork().partition(1, smallCluster.getActiveId());
+        smallCluster.runForMs(5_000);
+
+        assertThat(smallCluster.isLive(1)).isTrue();
+        assertThat(smallCluster.getControllerCount("controller_resignations_total"))
+                .isEqualTo(1);
+    }
 }

@@ -309,6 +309,7 @@ public final class ControllerClient implements ControllerChannel {
         }
         registration = registered;
         lossesFlagged = false;
+        replica.setRegisteredGeneration(Generations.extractFromIndex(registered.imageIndex()));
         if (fetcher == null) {
             replica.raiseMinimumIndex(registered.imageIndex());
             fetcher = new MetadataFetcher(runtime, controllers, settings, replica, registered.clusterId());

@@ -23,6 +23,7 @@ final class MetadataReplica {
     private MetadataImage receivedImage;
     private MetadataImage publishedImage = MetadataImage.EMPTY;
     private long minimumIndex;
+    private int registeredGeneration;
 
     MetadataReplica(MetadataStore store, Consumer<MetadataUpdate> listener) {
         this.store = store;
@@ -48,6 +49,11 @@ final class MetadataReplica {
                 Math.max(minimumIndex, receivedImage.getIndex()),
                 store.getPersistedBarrier(),
                 receivedImage.getHistory().getRecoveryBarrier());
+    }
+
+    /** The controllers have accepted this broker's report, so it no longer refuses the first images of their generation. */
+    void setRegisteredGeneration(int generation) {
+        registeredGeneration = generation;
     }
 
     void raiseMinimumIndex(long index) {
@@ -79,7 +85,9 @@ final class MetadataReplica {
     private void advanceImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
         if (image.getIndex() <= receivedImage.getIndex()
                 || image.getGeneration() < store.getGeneration()
-                || image.getHistory().lacksBarrier(receivedImage.getHistory().getRecoveryBarrier())
+                || (image.getGeneration() > registeredGeneration
+                        && image.getHistory()
+                                .lacksBarrier(receivedImage.getHistory().getRecoveryBarrier()))
                 || !image.descendsFrom(receivedImage)) {
             return;
         }
