@@ -137,8 +137,17 @@ final class ClusterScenario extends Scenario {
         Arrays.stream(failedIds).forEach(brokerId -> getNode(brokerId).kill());
         startBrokers(survivorId);
         waitUntil(() -> getLeaderId() == -1);
-        assertThat(callController(survivorId, new ControllerRequest.ForceElection(PARTITION_ID, survivorId)))
-                .isInstanceOf(ControllerReply.Success.class);
+        ControllerRequest election = new ControllerRequest.ForceElection(PARTITION_ID, survivorId);
+        ControllerReply reply = callController(survivorId, election);
+        if (reply instanceof ControllerReply.Failure failure
+                && failure.message().contains("may still acknowledge")) {
+            // A host without power cannot show that its process has ended.
+            callController(
+                    survivorId,
+                    new ControllerRequest.DeclareLost(getState().isr().getFirst()));
+            reply = callController(survivorId, election);
+        }
+        assertThat(reply).isInstanceOf(ControllerReply.Success.class);
         awaitLeader(epochLabel, survivorId);
     }
 
