@@ -41,6 +41,11 @@ public final class RecoverySnapshot {
         this.lostBrokerIds = lostBrokerIds;
     }
 
+    /** Returns a snapshot of the metadata log, for an image that no other copy exceeds. */
+    public static ByteBuffer encodeSnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
+        return encodeSnapshot(image, generation, lostBrokerIds, 0);
+    }
+
     /** Returns a snapshot of the metadata log. {@code recoveryBarrier} is the highest of the brokers that took part. */
     public static ByteBuffer encodeSnapshot(
             MetadataImage image, int generation, Set<Integer> lostBrokerIds, long recoveryBarrier) {

@@ -106,7 +106,7 @@ class StateLimitsTest {
         cluster.runForMs(RETIREMENT_MS);
 
         MetadataImage recovered = ControllerState.restoreFrom(
-                        RecoverySnapshot.encodeSnapshot(cluster.getImage(), 1, Set.of(), 0))
+                        RecoverySnapshot.encodeSnapshot(cluster.getImage(), 1, Set.of()))
                 .getImage();
         for (MetadataImage image : List.of(cluster.getImage(), recovered)) {
             assertThat(image.isTopicDeleted(lostId)).isFalse();
