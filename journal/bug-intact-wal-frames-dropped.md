@@ -13,3 +13,8 @@ cannot tell that it has lost nothing.
 **Test.** `WalSalvageTest`.
 
 **Cost.** With such a block on every replica, the partition needs a forced election, which keeps all records.
+
+**Still open.** The partition stays offline until that election. Two executions leave the same readable bytes. In one, frame n is the
+last. In the other, the disk lost frame n+1, and frame n+2 is the unreadable block. The chain of checksums points backwards, and the
+controller's WAL position is only a lower bound, so neither tells them apart. A record of a clean stop would do so, but not after a
+crash; it was not built. `LostFileTest.unreadableUnusedWalBlockOnEveryBrokerNeedsNoForcedElection` is the expected failure.

@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Files that are deleted under a running broker, cannot be written, or cannot be read at its start. */
 final class LostFileTest {
@@ -166,6 +171,39 @@ final class LostFileTest {
         scenario.runForMs(4_000);
 
         assertThat(scenario.getLeaderId()).isEqualTo(B);
+    }
+
+    /** No replica is credible, because each block may hold a frame that follows a lost one. A forced election keeps all records. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void unreadableUnusedWalBlockOnEveryBrokerNeedsNoForcedElection() {
+        NodeSettings settings = NodeSettings.FIXED_LEADERS;
+        // With the default sizes, the few frames end long before the last block of the first WAL file.
+        ClusterScenario fresh = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(
+                        StorageSettings.DEFAULTS,
+                        settings.replication(),
+                        settings.kafkaApi(),
+                        settings.controller(),
+                        settings.raft()),
+                Map.of());
+        fresh.sendRecords(A, 10);
+        fresh.waitUntil(() -> fresh.getHighWatermark(A) == 10);
+        for (int brokerId : List.of(A, B, C)) {
+            fresh.getNode(brokerId).kill();
+            SimulatedDisk brokerDisk = fresh.getNode(brokerId).getDisk();
+            for (String path : brokerDisk.listFiles("wal/")) {
+                if (path.endsWith(".wal")) {
+                    brokerDisk.getReadFaults().addUnreadableRange(path, brokerDisk.getFileSize(path) - 1, 1);
+                }
+            }
+        }
+        fresh.startBrokers(A, B, C);
+        fresh.runForMs(10_000);
+
+        assertThat(fresh.getLeaderId() >= 0).as("hasLeader").isTrue();
     }
 
     @Test
