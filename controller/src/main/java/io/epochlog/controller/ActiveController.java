@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -279,8 +280,7 @@ final class ActiveController {
                 balancer.electPreferredLeader(batch, elect.partitionId());
             case ControllerRequest.Reassign move ->
                 reassignments.reassignPartition(batch, move.partitionId(), move.targetReplicas());
-            case ControllerRequest.CancelReassignment cancel ->
-                reassignments.cancelReassignment(batch, cancel.partitionId());
+            case ControllerRequest.CancelReassignment cancel -> cancelReassignment(batch, cancel.partitionId());
             case ControllerRequest.SetDraining drain ->
                 membership.setDraining(batch, drain.brokerId(), drain.draining());
             case ControllerRequest.Decommission decommission -> decommissionBroker(batch, decommission.brokerId());
@@ -349,11 +349,30 @@ final class ActiveController {
             reassignments.reassignPartition(
                     batch,
                     partitionId,
-                    placer.replaceReplicas(
-                            batch.getPartition(partitionId).getFinalReplicas(),
-                            candidateId -> canStoreReplicas(batch, candidateId)));
+                    selectTargetReplicas(
+                            batch, placer, batch.getPartition(partitionId).getFinalReplicas()));
         }
         membership.setDraining(batch, brokerId, true);
+    }
+
+    /** A move ends only once all its targets are in sync, so a replica that cannot catch up is replaced too, if possible. */
+    private List<Integer> selectTargetReplicas(WriteBatch batch, ReplicaPlacer placer, List<Integer> replicas) {
+        IntPredicate isEligible = brokerId -> canStoreReplicas(batch, brokerId);
+        try {
+            return placer.replaceReplicas(replicas, isEligible, isEligible);
+        } catch (RequestException _) {
+            return placer.replaceReplicas(replicas, _ -> true, isEligible);
+        }
+    }
+
+    /** A broker that gets a replica back is no longer being decommissioned. */
+    private void cancelReassignment(WriteBatch batch, PartitionId partitionId) {
+        for (int brokerId : batch.getState().getOriginalReplicas(partitionId)) {
+            if (batch.getState().getEvidence(brokerId).decommissioning()) {
+                membership.setDraining(batch, brokerId, false);
+            }
+        }
+        reassignments.cancelReassignment(batch, partitionId);
     }
 
     /** A partition cannot simply return to its original replicas, since others of them may be leaving too. */
@@ -366,7 +385,8 @@ final class ActiveController {
                 reassignments.reassignPartition(
                         batch,
                         partitionId,
-                        placer.replaceReplicas(originalReplicas, candidateId -> canStoreReplicas(batch, candidateId)));
+                        placer.replaceReplicas(
+                                originalReplicas, _ -> true, candidateId -> canStoreReplicas(batch, candidateId)));
             }
         });
     }

@@ -43,6 +43,7 @@ public final class ControllerNode {
     private final MetadataService metadataService;
     private final MetadataLog log;
     private final ReachabilityCheck reachability;
+    private final CommitLatencyCheck commitLatency;
     private ControllerState state = new ControllerState();
     private long appliedIndex;
     /** Exists while this node leads the log, but acts only once {@code guard} allows it. */
@@ -68,6 +69,7 @@ public final class ControllerNode {
                 deltaLog,
                 settings.distribution().snapshotChunkRecords());
         log = logFactory.apply(new LogListener());
+        commitLatency = new CommitLatencyCheck(log, runtime.nodeId(), controllerMetrics.resignations);
         reachability = new ReachabilityCheck(
                 runtime, log, this::getImage, controlService::listRecentContacts, controllerMetrics.resignations);
     }
@@ -153,6 +155,9 @@ public final class ControllerNode {
         reviewActivation();
         if (activeController != null && active) {
             activeController.runTick();
+            commitLatency.runTick(
+                    activeController.getQueue().getSlowCommitCount(),
+                    runtime.loop().getMonotonicMs());
         }
     }
 

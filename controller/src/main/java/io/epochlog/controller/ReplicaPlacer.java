@@ -100,14 +100,17 @@ final class ReplicaPlacer {
         return selected.stream().map(node -> node.brokerId).toList();
     }
 
-    /** Returns {@code replicas} with an eligible broker at the index of each one that is being decommissioned. */
-    List<Integer> replaceReplicas(List<Integer> replicas, IntPredicate isEligible) {
+    /** Returns {@code replicas} with an eligible broker at the index of each one that is being decommissioned, or is not kept. */
+    List<Integer> replaceReplicas(List<Integer> replicas, IntPredicate isKept, IntPredicate isEligible) {
         checkCapacity(replicas.size());
-        List<Node> selected = new ArrayList<>(
-                replicas.stream().map(nodesById::get).filter(Objects::nonNull).toList());
+        List<Node> selected = new ArrayList<>(replicas.stream()
+                .filter(isKept::test)
+                .map(nodesById::get)
+                .filter(Objects::nonNull)
+                .toList());
         List<Integer> result = new ArrayList<>();
         for (int brokerId : replicas) {
-            if (nodesById.containsKey(brokerId)) {
+            if (nodesById.containsKey(brokerId) && isKept.test(brokerId)) {
                 result.add(brokerId);
             } else {
                 selected.add(

@@ -58,7 +58,11 @@ final class TopicOperations {
                     ControllerError.INVALID_REQUEST,
                     "topicId=" + request.topicId() + " has been used before, or has expired; repeat the request");
         }
-        RequestException.requireWithinLimit("topicCount", image.getTopics().size() + 1, limits.maxTopicCount());
+        // The offsets topic is created on first use, and no group works without it.
+        boolean limited = !request.name().equals(Topic.OFFSETS_TOPIC_NAME);
+        if (limited) {
+            RequestException.requireWithinLimit("topicCount", image.getTopics().size() + 1, limits.maxTopicCount());
+        }
         TopicConfig config =
                 TopicValidation.mergeSettings(request.name(), TopicConfig.DEFAULTS, request.settings(), List.of());
         List<List<Integer>> manual = request.assignments();
@@ -77,6 +81,9 @@ final class TopicOperations {
                         : manual.getFirst().size();
         TopicValidation.checkReplicationFactor(replicationFactor, config);
         List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
+        if (limited) {
+            checkLimits(batch, assignments);
+        }
         if (!request.validateOnly()) {
             int firstEpoch = image.getFeatureVersion() >= FeatureVersion.V3
                     ? batch.getState().getFirstEpoch()
@@ -110,6 +117,7 @@ final class TopicOperations {
                 request.newCount() - currentCount,
                 getReplicationFactor(topic),
                 request.assignments());
+        checkLimits(batch, assignments);
         if (!request.validateOnly()) {
             createPartitions(batch, topic.id(), currentCount, assignments);
         }
@@ -171,12 +179,10 @@ final class TopicOperations {
                     "partitionCount=" + count + " is outside 1 to " + MAX_PARTITIONS_PER_REQUEST
                             + ", the limit for one request");
         }
-        RequestException.requireWithinLimit(
-                "clusterPartitionCount", batch.getState().getPartitionCount() + count, limits.maxPartitionCount());
+
         batch.countInputs(count);
         if (manual.isEmpty()) {
-            return checkReplicaCounts(
-                    batch, placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor));
+            return placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor);
         }
         if (manual.size() != count) {
             throw new RequestException(
@@ -195,11 +201,15 @@ final class TopicOperations {
                                 + " brokers, at least two of them live");
             }
         }
-        return checkReplicaCounts(batch, manual);
+        return manual;
     }
 
-    /** R15: each replica takes heap on its broker. Returns {@code assignments}. */
-    private List<List<Integer>> checkReplicaCounts(WriteBatch batch, List<List<Integer>> assignments) {
+    /** R15: each replica takes heap on its broker.  */
+    private void checkLimits(WriteBatch batch, List<List<Integer>> assignments) {
+        RequestException.requireWithinLimit(
+                "clusterPartitionCount",
+                batch.getState().getPartitionCount() + assignments.size(),
+                limits.maxPartitionCount());
         Map<Integer, Integer> addedCounts = new TreeMap<>();
         assignments.forEach(replicas -> replicas.forEach(brokerId -> addedCounts.merge(brokerId, 1, Integer::sum)));
         addedCounts.forEach((brokerId, addedCount) -> RequestException.requireWithinLimit(
@@ -211,7 +221,6 @@ final class TopicOperations {
                                 .size()
                         + addedCount,
                 limits.maxReplicasPerBroker()));
-        return assignments;
     }
 
     /** R3: a new partition's ISR is its live replicas. */

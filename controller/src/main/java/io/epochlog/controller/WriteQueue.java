@@ -20,12 +20,18 @@ import org.slf4j.LoggerFactory;
 final class WriteQueue {
     private static final Logger LOG = LoggerFactory.getLogger(WriteQueue.class);
 
+    /** A failover takes about five round trips to the controller, and must end within 5 s. */
+    private static final long SLOW_COMMIT_MS = 750;
+
+    private static final int MAX_SMALL_ENTRY_RECORDS = 200;
+
     private final NodeRuntime runtime;
     private final MetadataLog log;
     private final Supplier<ControllerState> committedState;
     private final int batchRecordLimit;
     private final Deque<Consumer<WriteBatch>> operations = new ArrayDeque<>();
     private @Nullable InFlightEntry inFlight;
+    private int slowCommitCount;
     private boolean flushScheduled;
     private boolean closed;
 
@@ -34,6 +40,11 @@ final class WriteQueue {
         this.log = log;
         this.committedState = committedState;
         this.batchRecordLimit = batchRecordLimit;
+    }
+
+    /** Returns how many of the latest small entries in a row committed slowly. */
+    int getSlowCommitCount() {
+        return slowCommitCount;
     }
 
     void addOperation(Consumer<WriteBatch> operation) {
@@ -94,6 +105,10 @@ final class WriteQueue {
         flushScheduled = false;
         List<Runnable> callbacks = batch.getCommitCallbacks();
         if (!batch.getRecords().isEmpty()) {
+            if (batch.getRecords().size() <= MAX_SMALL_ENTRY_RECORDS) {
+                callbacks.add(() -> slowCommitCount =
+                        runtime.loop().getMonotonicMs() - startMs > SLOW_COMMIT_MS ? slowCommitCount + 1 : 0);
+            }
             inFlight = new InFlightEntry(runtime.random().nextLong(), callbacks);
             log.appendEntry(new LogEntry(inFlight.label(), batch.getRecords())
                     .encodeEntry(batch.getImage().getFeatureVersion()));

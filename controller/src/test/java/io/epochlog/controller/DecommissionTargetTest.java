@@ -7,6 +7,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,5 +34,30 @@ class DecommissionTargetTest {
                 .containsOnly(List.of(5, 2, 3));
         assertThat(cluster.getError(new ControllerRequest.Decommission(2)))
                 .isEqualTo(ControllerError.INVALID_REPLICATION_FACTOR);
+    }
+
+    @Test
+    void alsoReplacesRemainingReplicaThatCannotCatchUp() {
+        TestCluster cluster = new TestCluster(5);
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        cluster.getBroker(3).diskFull = true;
+        cluster.runForMs(500);
+
+        cluster.sendRequest(new ControllerRequest.Decommission(1));
+
+        assertThat(cluster.getPartition(partitionId).getFinalReplicas()).containsExactlyInAnyOrder(2, 4, 5);
+    }
+
+    @Test
+    void cancellingOneOfItsMovesEndsTheDecommissioning() {
+        TestCluster cluster = new TestCluster(4);
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        cluster.brokers.values().forEach(broker -> broker.changesIsr = false);
+        cluster.sendRequest(new ControllerRequest.Decommission(1));
+
+        assertThat(cluster.getError(new ControllerRequest.CancelReassignment(partitionId)))
+                .isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getPartition(partitionId).getFinalReplicas()).containsExactly(1, 2, 3);
+        assertThat(cluster.getImage().findBroker(1).draining()).isFalse();
     }
 }

@@ -161,4 +161,18 @@ class FailureDetectionTest {
         assertThat(smallCluster.getControllerCount("controller_resignations_total"))
                 .isEqualTo(1);
     }
+
+    @Test
+    void controllerWithSlowCommitsResigns() {
+        TestCluster smallCluster = new TestCluster(3);
+        int slowId = smallCluster.getActiveId();
+        for (int round = 0; round < 8 && smallCluster.getActiveId() == slowId; round++) {
+            TestCluster.CONTROLLER_IDS.forEach(
+                    id -> smallCluster.simulation.getNode(id).stallLoops("raft-log", 1_000));
+            smallCluster.sendRequest(new ControllerRequest.SetDraining(1, false));
+        }
+
+        assertThat(smallCluster.getControllerCount("controller_resignations_total"))
+                .isEqualTo(1);
+    }
 }

@@ -136,4 +136,15 @@ class TopicOperationsTest {
             assertThat(failure.message()).contains(expectedMessage);
         });
     }
+
+    @Test
+    void createsOffsetsTopicAtTheLimits() {
+        TestCluster fullCluster = new TestCluster(
+                1, 3, TestCluster.WITHOUT_BALANCING.withLimits(new ControllerSettings.StateLimits(4, 1_000, 1, 1, 1)));
+        fullCluster.createTopic("events", 1);
+
+        assertThat(fullCluster.getError(new ControllerRequest.CreateTopic(
+                        fullCluster.createTopicId(), Topic.OFFSETS_TOPIC_NAME, 2, 3, List.of(), Map.of(), false)))
+                .isEqualTo(ControllerError.NONE);
+    }
 }

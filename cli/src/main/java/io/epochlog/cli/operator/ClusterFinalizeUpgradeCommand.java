@@ -23,18 +23,37 @@ public final class ClusterFinalizeUpgradeCommand implements Runnable {
     @Override
     public void run() {
         int featureVersion = ClusterView.queryCluster(connection, cluster -> {
-            try {
-                cluster.executeRequest(new OperatorRequest.FinalizeUpgrade());
-            } catch (CommandException e) {
-                throw new CommandException(
-                        e.getMessage()
-                                + ". After a timeout or a lost connection the upgrade may still be finalized: repeat the command, and do not roll back",
-                        e);
-            }
+            finalizeUpgrade(cluster);
             return FeatureVersion.LATEST;
         });
         output.print(
                 Map.of("feature_version", featureVersion),
                 () -> "The cluster has feature version " + featureVersion + ".");
+    }
+
+    /** A controller of an earlier release reports success for its own latest version, so the result is read back. */
+    static void finalizeUpgrade(ClusterView cluster) {
+        try {
+            cluster.executeRequest(new OperatorRequest.FinalizeUpgrade());
+        } catch (CommandException e) {
+            throw new CommandException(
+                    e.getMessage()
+                            + ". After a timeout or a lost connection the upgrade may still be finalized: repeat the command, and do not roll back",
+                    e);
+        }
+        int featureVersion;
+        try {
+            featureVersion = cluster.fetchFeatureVersion();
+        } catch (CommandException e) {
+            throw new CommandException(
+                    "cannot confirm the feature version; check that every node runs this release, and repeat the command: "
+                            + e.getMessage(),
+                    e);
+        }
+        if (featureVersion < FeatureVersion.LATEST) {
+            throw new CommandException(
+                    "the cluster has featureVersion=" + featureVersion
+                            + ", because the active controller runs an earlier release; upgrade every node, and repeat the command");
+        }
     }
 }

@@ -153,6 +153,13 @@ final class ClusterView {
                 .toList();
     }
 
+    int fetchFeatureVersion() {
+        return castResponse(
+                        transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeFeatureVersion()),
+                        OperatorResponse.ClusterVersion.class)
+                .featureVersion();
+    }
+
     List<String> getTopicNames() {
         return cluster.topicNames();
     }

@@ -102,6 +102,9 @@ public final class OperatorHandler implements RequestDecoder {
                         .toList()));
             case OperatorRequest.AddControllers add ->
                 forwardRequest(new ControllerRequest.AddControllers(add.endpoints()), exchange, callback);
+            case OperatorRequest.DescribeFeatureVersion _ ->
+                callback.accept(
+                        new OperatorResponse.ClusterVersion(context.getImage().getFeatureVersion()));
             case OperatorRequest.FinalizeUpgrade _ ->
                 forwardRequest(new ControllerRequest.FinalizeUpgrade(), exchange, callback);
         }

@@ -26,7 +26,6 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
-import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +74,7 @@ public final class TopicAdminHandler {
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
         context.refreshImageIfAwaited(exchange, imageCurrent -> {
-            DeleteTopicsResponseData response = new DeleteTopicsResponseData()
-                    .setResponses(
-                            new DeletableTopicResultCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
+            DeleteTopicsResponseData response = new DeleteTopicsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             DuplicateEntries<DeleteTopicState> entries = new DuplicateEntries<>(requestedTopics, this::identifyTopic);

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between our identifiers and those of Kafka's protocol. */
 public final class KafkaIds {
-    private static final int MAX_TOPIC_CAPACITY = 100_000;
 
     private KafkaIds() {}
 
@@ -38,13 +37,5 @@ public final class KafkaIds {
     /** Returns null for a broker without a rack, as the protocol expects. */
     public static @Nullable String findRack(BrokerState broker) {
         return broker.profile().rack().isEmpty() ? null : broker.profile().rack();
-    }
-
-    /**
-     * Returns a size at which a response's collection of topics is never resized. Unknown IDs have no name, which is its key, and
-     * a resize takes cubic time in the number of equal keys.
-     */
-    public static int computeTopicCapacity(int requestBytes) {
-        return Math.min(requestBytes / (2 * Long.BYTES), MAX_TOPIC_CAPACITY) + 2;
     }
 }

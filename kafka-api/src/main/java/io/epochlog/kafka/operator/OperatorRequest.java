@@ -81,4 +81,8 @@ public sealed interface OperatorRequest {
     /** Answered with {@code WritablePartitions}, from the receiving broker's own state. */
     @WireTag(52)
     record ListWritablePartitions() implements OperatorRequest {}
+
+    /** Answered with {@code ClusterVersion}. */
+    @WireTag(300)
+    record DescribeFeatureVersion() implements OperatorRequest {}
 }

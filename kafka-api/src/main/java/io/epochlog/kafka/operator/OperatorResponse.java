@@ -63,4 +63,8 @@ public sealed interface OperatorResponse {
     /** The partitions that the broker leads, and in which it can commit a record without a controller. */
     @WireTag(50)
     record WritablePartitions(List<PartitionId> partitionIds) implements OperatorResponse {}
+
+    /** The feature version in the broker's image. */
+    @WireTag(300)
+    record ClusterVersion(int featureVersion) implements OperatorResponse {}
 }
