@@ -20,6 +20,9 @@ class ReassignmentThrottleTest {
     private static final String SENT_BYTES = "reassignment_sent_bytes_total";
     private static final long BYTES_PER_SECOND = 2_000;
 
+    /** The token bucket holds 20 ms of the rate, and is full when the reassignment starts. */
+    private static final long INITIAL_BURST_BYTES = BYTES_PER_SECOND / 50;
+
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, 4, NodeSettings.FIXED_LEADERS);
     private final PartitionId partitionId = new PartitionId(new UUID(1, 1), 0);
@@ -54,8 +57,8 @@ class ReassignmentThrottleTest {
             simulation.runForMs(1);
             if (cluster.getCount(SENT_BYTES) > earlierBytes) {
                 assertThat(earlierBytes)
-                        .isLessThanOrEqualTo(
-                                (simulation.getNowNanos() - startNanos) * BYTES_PER_SECOND / 1_000_000_000);
+                        .isLessThanOrEqualTo(INITIAL_BURST_BYTES
+                                + (simulation.getNowNanos() - startNanos) * BYTES_PER_SECOND / 1_000_000_000);
                 assertThat(cluster.getCount(SENT_BYTES) - earlierBytes).isLessThan(5 * BYTES_PER_SECOND);
             }
         }
