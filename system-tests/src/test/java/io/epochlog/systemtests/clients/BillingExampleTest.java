@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compiles and runs examples/BillingConsumer.java, on SQLite, through a forced election that loses charged records. */
 @Tag("long")
 class BillingExampleTest {
-    private static final String TOPIC = "charges";
+    static final String TOPIC = "charges";
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -74,11 +75,11 @@ class BillingExampleTest {
         fixture.getClients().createTopic(TOPIC, 1);
         produceCharges(100, 5);
         try (TestProcess process = createConsumer().start()) {
-            recreateTopic(waitForCharges(process));
+            recreateTopic(waitForCharges(process), 1);
             produceCharges(200, 7);
             waitForCharges(process);
         }
-        recreateTopic(readCharges(false));
+        recreateTopic(readCharges(false), 1);
         produceCharges(300, 2);
 
         try (TestProcess process = createConsumer().start()) {
@@ -87,10 +88,53 @@ class BillingExampleTest {
         }
     }
 
-    private void recreateTopic(List<LogRecord> charges) throws Exception {
+    @Test
+    void chargesNoFetchedRecordOfDeletedTopicUnderItsSuccessorsId() throws Exception {
+        int partitionCount = 9;
+        fixture.getClients().createTopic(TOPIC, partitionCount);
+        try (TestProcess process = createConsumer().start();
+                Connection database = DriverManager.getConnection(getJdbcUrl(directory));
+                Statement statement = database.createStatement()) {
+            produceBatches(1, 1);
+            waitForCharges(process);
+            // The write lock suspends the consumer after one poll, while further partitions are fetched at position 0.
+            statement.execute("BEGIN IMMEDIATE");
+            produceBatches(partitionCount, 600);
+            recreateTopic(List.of(), partitionCount);
+            produceCharges(200, 7);
+            statement.execute("ROLLBACK");
+
+            List<LogRecord> log = fixture.getClients().readTopic(TOPIC);
+            assertThat(Polling.pollUntil(
+                            StockClients.TIMEOUT,
+                            StockClients.POLL_TIMEOUT,
+                            () -> readCharges(false),
+                            charges -> charges.containsAll(log)))
+                    .as(process::readErrorOutput)
+                    .containsOnlyOnceElementsOf(log);
+            assertThat(statement
+                            .executeQuery(
+                                    "SELECT count(*) FROM charges WHERE topic_id IN (SELECT topic_id FROM charges WHERE cents = 200)")
+                            .getInt(1))
+                    .isEqualTo(log.size());
+            assertThat(readCharges(true)).isEmpty();
+        }
+    }
+
+    /** Appends one batch to each of the first {@code partitionCount} partitions, all at once. */
+    private void produceBatches(int partitionCount, int batchRecordCount) {
+        try (KafkaProducer<String, String> producer =
+                fixture.getClients().createProducer(Map.of("linger.ms", 10_000, "batch.size", 100_000))) {
+            for (int index = 0; index < partitionCount * batchRecordCount; index++) {
+                var _ = producer.send(new ProducerRecord<>(TOPIC, index % partitionCount, "deleted", "1"));
+            }
+        }
+    }
+
+    private void recreateTopic(List<LogRecord> charges, int partitionCount) throws Exception {
         chargesOfDeletedTopics = charges;
         fixture.runCommand("topic", "delete", TOPIC).assertSuccess();
-        fixture.getClients().createTopic(TOPIC, 1);
+        fixture.getClients().createTopic(TOPIC, partitionCount);
     }
 
     private void forceElectionOfStaleBroker() {
@@ -109,12 +153,19 @@ class BillingExampleTest {
     }
 
     private TestProcess createConsumer() {
+        return createConsumer(
+                fixture,
+                Installation.getHomeDirectory().resolve("config/clients/java.properties"),
+                getJdbcUrl(directory));
+    }
+
+    static TestProcess createConsumer(ClusterFixture fixture, Path settingsFile, String jdbcUrl) {
         return new TestProcess(
                 Installation.getJavaExecutable(),
                 "-XX:TieredStopAtLevel=1",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dlogback.configurationFile=cli-logback.xml",
-                "-Dclient.settings=" + Installation.getHomeDirectory().resolve("config/clients/java.properties"),
+                "-Dclient.settings=" + settingsFile,
                 "-cp",
                 Installation.getClassPath(),
                 Installation.getHomeDirectory()
@@ -122,7 +173,7 @@ class BillingExampleTest {
                         .toString(),
                 fixture.getBootstrapServers(),
                 TOPIC,
-                getJdbcUrl());
+                jdbcUrl);
     }
 
     private void produceCharges(int firstCents, int recordCount) throws Exception {
@@ -147,8 +198,12 @@ class BillingExampleTest {
     }
 
     private List<LogRecord> readCharges(boolean diverged) {
+        return readCharges(getJdbcUrl(directory), diverged);
+    }
+
+    static List<LogRecord> readCharges(String jdbcUrl, boolean diverged) {
         List<LogRecord> charges = new ArrayList<>();
-        try (Connection database = DriverManager.getConnection(getJdbcUrl())) {
+        try (Connection database = DriverManager.getConnection(jdbcUrl)) {
             if (database.getMetaData().getTables(null, null, "charges", null).next()) {
                 ResultSet row = database.createStatement()
                         .executeQuery(
@@ -160,11 +215,11 @@ class BillingExampleTest {
             }
             return charges;
         } catch (SQLException e) {
-            throw new AssertionError("cannot read " + getJdbcUrl(), e);
+            throw new AssertionError("cannot read " + jdbcUrl, e);
         }
     }
 
-    private String getJdbcUrl() {
+    static String getJdbcUrl(Path directory) {
         return "jdbc:sqlite:" + directory.resolve("billing.db") + "?busy_timeout=30000";
     }
 }
