@@ -159,10 +159,13 @@ final class ClassicGroupApi {
         long identityBytes = MemberMemory.estimateIdentityBytes(
                 Objects.requireNonNullElse(request.groupInstanceId(), context.clientId()), context.clientId());
         Collection<JoinGroupRequestProtocol> replacedProtocols = findProtocols(machine.findGroup(), request);
-        long addedBytes = MemberMemory.estimateProtocolBytes(request.protocols())
-                + (replacedProtocols == null ? identityBytes : -MemberMemory.estimateProtocolBytes(replacedProtocols));
+        long addedBytes = MemberMemory.estimateSubscriptionBytes(request.protocols())
+                + (replacedProtocols == null
+                        ? identityBytes
+                        : -MemberMemory.estimateSubscriptionBytes(replacedProtocols));
         // A member's metadata lists its partitions, and so varies between rebalances.
         machine.checkAdmission(replacedProtocols == null ? addedBytes : 0);
+        requireKnownProtocols(machine, context, request);
         boolean wasConsumerGroup = machine.findGroup() instanceof ConsumerGroup;
         CoordinatorResult<Boolean, CoordinatorRecord> result =
                 machine.getStateMachine().classicGroupJoin(context, request, reply, true);
@@ -183,6 +186,23 @@ final class ClassicGroupApi {
                             .handleStaticReplacement(replacedProtocols, request.protocols());
                 }
             }
+        }
+    }
+
+    /** Kafka would refuse a protocol that loaded members may support with a fatal error. A rebalance reveals theirs. */
+    private static void requireKnownProtocols(
+            GroupMachine machine, RequestContext context, JoinGroupRequestData request) {
+        if (machine.findGroup() instanceof ClassicGroup group
+                && machine.getClassicMembership().hasUnknownProtocols(group)
+                && request.protocolType().equals(group.protocolType().orElse(""))
+                && !group.supportsProtocols(request.protocolType(), request.protocols())) {
+            if (request.memberId().isEmpty()) {
+                machine.removeReplacedMember(group, context, request.groupInstanceId());
+            }
+            if (group.isInState(ClassicGroupState.STABLE)) {
+                machine.startRebalance(group, "the protocols of loaded members are unknown");
+            }
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
         }
     }
 

@@ -25,6 +25,8 @@ final class ClassicMembership {
     private long countedBytes;
     private long uncountedBytes;
     private long maxIdentityBytes;
+    private long reservedRecordBytes;
+    private int loadedGenerationId = -1;
 
     ClassicMembership(Shard shard) {
         this.shard = shard;
@@ -80,6 +82,16 @@ final class ClassicMembership {
         recountHeapBytes(group);
     }
 
+    void recordLoad(ClassicGroup group) {
+        loadedGenerationId = group.generationId();
+        recountHeapBytes(group);
+    }
+
+    /** The record holds only the selected protocol, so a loaded member's other protocols are unknown until it rejoins. */
+    boolean hasUnknownProtocols(ClassicGroup group) {
+        return group.generationId() == loadedGenerationId;
+    }
+
     void recordJoin(ClassicGroup group, long identityBytes, long addedBytes) {
         maxIdentityBytes = Math.max(maxIdentityBytes, identityBytes);
         uncountedBytes += Math.max(0, addedBytes);
@@ -89,9 +101,17 @@ final class ClassicMembership {
     }
 
     /** Kafka does not list the IDs of pending members, so each counts as the largest so far. */
-    void recountHeapBytes(ClassicGroup group) {
+    private void recountHeapBytes(ClassicGroup group) {
         countedBytes = MemberMemory.estimateClassicBytes(group) + maxIdentityBytes * group.numPendingJoinMembers();
         uncountedBytes = 0;
+        reservedRecordBytes = group.allMembers().stream()
+                .mapToLong(member -> MemberMemory.estimateLoggedSubscriptionBytes(member.supportedProtocols()))
+                .sum();
+    }
+
+    /** Returns the part of {@link #getHeapBytes} that anticipates the group's record. */
+    long getReservedRecordBytes() {
+        return reservedRecordBytes;
     }
 
     long getHeapBytes() {

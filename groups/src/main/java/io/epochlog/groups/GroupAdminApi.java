@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
@@ -39,29 +40,36 @@ final class GroupAdminApi {
 
     /** The list is complete or an error: a partition that cannot answer makes the client retry. */
     void listGroups(ListGroupsRequestData request, Consumer<ApiMessage> callback) {
+        if (router.hasUnservedPartition()) {
+            callback.accept(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
+            return;
+        }
         Predicate<String> states = createFilter(request.statesFilter());
         Predicate<String> types = createFilter(request.typesFilter());
+        Consumer<List<ListedGroup>> onListing = groups -> callback.accept(new ListGroupsResponseData()
+                .setGroups(groups.stream()
+                        .filter(group -> states.test(group.groupState()) && types.test(group.groupType()))
+                        .toList()));
         Responses.<OffsetsPartition, ListGroupsResponseData>gatherResponses(
                 router.listLedPartitions(),
                 (partition, onResponse) -> partition.submitRequest(new PendingRequest<ListGroupsResponseData>(
-                        (shard, reply) -> reply.complete(new ListGroupsResponseData()
-                                .setGroups(shard.listGroups().stream()
-                                        .filter(group ->
-                                                states.test(group.groupState()) && types.test(group.groupType()))
-                                        .toList())),
+                        (shard, reply) -> reply.complete(new ListGroupsResponseData().setGroups(shard.listGroups())),
                         error -> new ListGroupsResponseData()
                                 .setErrorCode((error.is(Errors.NOT_COORDINATOR)
                                                 ? Errors.COORDINATOR_LOAD_IN_PROGRESS
                                                 : error.error())
                                         .code()),
                         onResponse)),
-                responses -> callback.accept(responses.stream()
+                responses -> responses.stream()
                         .filter(response -> response.errorCode() != Errors.NONE.code())
                         .findFirst()
-                        .orElseGet(() -> new ListGroupsResponseData()
-                                .setGroups(responses.stream()
-                                        .flatMap(response -> response.groups().stream())
-                                        .toList()))));
+                        .ifPresentOrElse(
+                                callback,
+                                () -> router.completeListing(
+                                        responses.stream()
+                                                .flatMap(response -> response.groups().stream())
+                                                .toList(),
+                                        onListing)));
     }
 
     void describeGroups(RequestContext context, DescribeGroupsRequestData request, Consumer<ApiMessage> callback) {

@@ -3,8 +3,11 @@ package io.epochlog.groups;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
@@ -52,6 +55,7 @@ final class GroupMachine {
         classicMembership = new ClassicMembership(shard);
         scheduler = new ShardScheduler(
                 thread.getLoop(),
+                thread.getSessionClock(),
                 timeout -> taskRunner.accept(this, () -> {
                     applyResult(timeout.generateRecords());
                     recordDepartures();
@@ -89,7 +93,7 @@ final class GroupMachine {
                             .ifPresent(timeoutMs -> scheduler.restartTimer(
                                     GroupMetadataManager.groupSessionTimeoutKey(groupId, memberId), timeoutMs)));
         } else if (findGroup() instanceof ClassicGroup group) {
-            classicMembership.recountHeapBytes(group);
+            classicMembership.recordLoad(group);
             new ClassicOwnership(this, group).checkPartitionCounts();
         }
     }
@@ -157,6 +161,17 @@ final class GroupMachine {
     /** See {@link ClassicMembership#translateGeneration}. */
     int translateGeneration(int generationId) {
         return classicMembership.translateGeneration(findGroup(), generationId);
+    }
+
+    /** A rebalance would otherwise wait for the static member that has restarted with another protocol. */
+    void removeReplacedMember(ClassicGroup group, RequestContext context, @Nullable String instanceId) {
+        if (instanceId != null && group.hasStaticMember(instanceId)) {
+            LeaveGroupRequestData request = new LeaveGroupRequestData()
+                    .setGroupId(group.groupId())
+                    .setMembers(List.of(new MemberIdentity().setGroupInstanceId(instanceId)));
+            applyResult(getStateMachine().classicGroupLeave(context, request));
+            recordDepartures();
+        }
     }
 
     void recordUpgrade() {
@@ -245,7 +260,12 @@ final class GroupMachine {
     long updateHeapBytes() {
         long previousBytes = heapBytes;
         heapBytes = MACHINE_BYTES
-                + shard.getLiveRecords().getHeapBytes(groupId)
+                + Math.max(
+                        shard.getLiveRecords().getHeapBytes(groupId)
+                                - (findGroup() instanceof ClassicGroup
+                                        ? classicMembership.getReservedRecordBytes()
+                                        : 0),
+                        0)
                 + regexes.getHeapBytes()
                 + (findGroup() instanceof ConsumerGroup group
                         ? (long) SUBSCRIBED_TOPIC_BYTES

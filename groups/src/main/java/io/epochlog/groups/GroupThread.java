@@ -33,6 +33,8 @@ final class GroupThread {
 
     private final MemberMemory memberMemory;
     private final RegexMatcher regexMatcher;
+    private final SessionClock sessionClock;
+    private final UnloadedGroups unloadedGroups;
     private long nextRefusalLogMs;
     private long nextErrorLogMs;
     private final Set<Shard> shards = new LinkedHashSet<>();
@@ -48,6 +50,8 @@ final class GroupThread {
         this.outbox = new Mailbox(loop, runtime.loop(), settings.handOffIntervalMs());
         this.memberMemory = new MemberMemory(settings.maxMemberBytes());
         this.regexMatcher = new RegexMatcher(loop);
+        this.sessionClock = new SessionClock(loop);
+        this.unloadedGroups = new UnloadedGroups(loop);
         loop.execute(this::loadKafkaClasses);
         runtime.metrics()
                 .registerGaugeFamily(new GaugeFamily(
@@ -123,6 +127,14 @@ final class GroupThread {
         return memberMemory;
     }
 
+    SessionClock getSessionClock() {
+        return sessionClock;
+    }
+
+    UnloadedGroups getUnloadedGroups() {
+        return unloadedGroups;
+    }
+
     RegexMatcher getRegexMatcher() {
         return regexMatcher;
     }
@@ -158,7 +170,7 @@ final class GroupThread {
         topics = new TopicCatalog(MetadataImage.EMPTY);
         factory = new KafkaShardFactory(
                 loop, settings, (topicId, index) -> getTopics().findPreferredLeader(topicId, index));
-        factory.createShard(new ShardScheduler(loop, _ -> {}));
+        factory.createShard(new ShardScheduler(loop, sessionClock, _ -> {}));
     }
 
     private void updateTopics(TopicCatalog nextTopics) {

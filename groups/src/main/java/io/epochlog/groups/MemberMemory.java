@@ -68,12 +68,25 @@ final class MemberMemory {
         return sizeBytes;
     }
 
-    /** Estimates what a classic group holds besides its record, which it writes only when a rebalance ends. */
+    /** Includes the subscription's share of the group's record, which is written only after the member's admission. */
+    static long estimateSubscriptionBytes(Collection<JoinGroupRequestProtocol> protocols) {
+        return estimateProtocolBytes(protocols) + estimateLoggedSubscriptionBytes(protocols);
+    }
+
+    static long estimateLoggedSubscriptionBytes(Collection<JoinGroupRequestProtocol> protocols) {
+        return 2L
+                * protocols.stream()
+                        .mapToInt(protocol -> protocol.metadata().length)
+                        .max()
+                        .orElse(0);
+    }
+
+    /** Estimates what the members of a classic group hold, without their assignments. */
     static long estimateClassicBytes(ClassicGroup group) {
         long sizeBytes = 0;
         for (ClassicGroupMember member : group.allMembers()) {
             sizeBytes += estimateIdentityBytes(member.memberId(), member.clientId())
-                    + estimateProtocolBytes(member.supportedProtocols());
+                    + estimateSubscriptionBytes(member.supportedProtocols());
         }
         return sizeBytes;
     }

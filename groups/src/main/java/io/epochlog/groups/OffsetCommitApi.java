@@ -61,8 +61,8 @@ final class OffsetCommitApi {
      * R12: stores every offset with its topic ID, also for versions that send names. The retention time of versions 2 to 4
      * is ignored, since offsets never expire.
      *
-     * <p>One invalid partition refuses the whole commit. An absent topic does not, since consumers keep committing a deleted
-     * topic until they have rebalanced, and would lose their progress in the others.
+     * <p>One invalid partition refuses the whole commit. A position in a deleted topic is refused alone, since
+     * automatic commits repeat it indefinitely, and would then store no progress in any other topic.
      */
     private static OffsetCommitResponseData runCommit(
             Shard shard, RequestContext context, OffsetCommitRequestData request) {
@@ -76,20 +76,27 @@ final class OffsetCommitApi {
         Errors error = Errors.NONE;
         for (OffsetCommitRequestTopic requested : request.topics()) {
             TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
-            if (topic == null) {
-                Errors topicError = usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-                requested
-                        .partitions()
-                        .forEach(partition -> response.addPartition(
-                                requested.topicId(), requested.name(), partition.partitionIndex(), topicError));
-            } else if (!requested.partitions().isEmpty()) {
-                error = error == Errors.NONE ? findCommitError(shard, topic, requested.partitions()) : error;
+            Errors deletionError = topic != null
+                    ? Errors.OFFSET_OUT_OF_RANGE
+                    : usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            List<OffsetCommitRequestPartition> partitions = new ArrayList<>();
+            for (OffsetCommitRequestPartition partition : requested.partitions()) {
+                if (topic == null
+                        || isInPredecessor(partition, shard.getTopics().getFirstEpoch(topic))) {
+                    response.addPartition(
+                            requested.topicId(), requested.name(), partition.partitionIndex(), deletionError);
+                } else {
+                    partitions.add(partition);
+                    error = error == Errors.NONE ? findCommitError(topic, partition) : error;
+                }
+            }
+            if (topic != null && !partitions.isEmpty()) {
                 validRequest
                         .topics()
                         .add(new OffsetCommitRequestTopic()
                                 .setTopicId(topic.id())
                                 .setName(topic.name())
-                                .setPartitions(requested.partitions()));
+                                .setPartitions(partitions));
             }
         }
         if (!validRequest.topics().isEmpty()) {
@@ -101,27 +108,23 @@ final class OffsetCommitApi {
         return response.build().data();
     }
 
-    /** Returns the error of the first invalid partition, or NONE. */
-    private static Errors findCommitError(
-            Shard shard, TopicMetadata topic, List<OffsetCommitRequestPartition> partitions) {
-        int firstEpoch = shard.getTopics().getFirstEpoch(topic);
-        for (OffsetCommitRequestPartition partition : partitions) {
-            int epoch = partition.committedLeaderEpoch();
-            // R12: the position is in a deleted topic of this name. Clients keep such an epoch when they truncate to
-            // offset 0, which skips no record.
-            if (epoch >= 0 && epoch < firstEpoch && partition.committedOffset() > 0) {
-                return Errors.OFFSET_OUT_OF_RANGE;
-            }
-            if (!hasPartition(topic, partition.partitionIndex())) {
-                return Errors.UNKNOWN_TOPIC_OR_PARTITION;
-            }
-            if (partition.committedMetadata() != null
-                    && partition.committedMetadata().length()
-                            > GroupCoordinatorConfig.OFFSET_METADATA_MAX_SIZE_DEFAULT) {
-                return Errors.OFFSET_METADATA_TOO_LARGE;
-            }
+    /**
+     * R12: returns whether the position is in a deleted topic of the same name. Offset 0 skips no record, and clients keep
+     * the deleted topic's epoch when they truncate to it.
+     */
+    private static boolean isInPredecessor(OffsetCommitRequestPartition partition, int firstEpoch) {
+        int epoch = partition.committedLeaderEpoch();
+        return epoch >= 0 && epoch < firstEpoch && partition.committedOffset() > 0;
+    }
+
+    private static Errors findCommitError(TopicMetadata topic, OffsetCommitRequestPartition partition) {
+        if (!hasPartition(topic, partition.partitionIndex())) {
+            return Errors.UNKNOWN_TOPIC_OR_PARTITION;
         }
-        return Errors.NONE;
+        String metadata = partition.committedMetadata();
+        return metadata != null && metadata.length() > GroupCoordinatorConfig.OFFSET_METADATA_MAX_SIZE_DEFAULT
+                ? Errors.OFFSET_METADATA_TOO_LARGE
+                : Errors.NONE;
     }
 
     /** Kafka checks the member and builds the records, which go to the offset store instead of its state machine. */

@@ -2,7 +2,6 @@ package io.epochlog.groups;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -12,8 +11,6 @@ import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
-import org.apache.kafka.common.message.LeaveGroupRequestData;
-import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestContext;
@@ -43,7 +40,7 @@ final class ProtocolUpgrade {
     /** Runs {@code join}, the first heartbeat of a KIP-848 member, or throws a retriable error. */
     <T> T runUpgrade(RequestContext context, @Nullable String instanceId, Supplier<T> join) {
         if (!group.isInState(ClassicGroupState.STABLE)) {
-            removeReplacedMember(context, instanceId);
+            machine.removeReplacedMember(group, context, instanceId);
             throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
                     "The classic group migrates once its rebalance has ended.");
         }
@@ -62,17 +59,6 @@ final class ProtocolUpgrade {
             // The classic group stays in use if the join was refused.
             originalAssignments.forEach(
                     (memberId, assignment) -> group.member(memberId).setAssignment(assignment));
-        }
-    }
-
-    /** The rebalance would otherwise wait for the static member that has restarted with the new protocol. */
-    private void removeReplacedMember(RequestContext context, @Nullable String instanceId) {
-        if (instanceId != null && group.hasStaticMember(instanceId)) {
-            LeaveGroupRequestData request = new LeaveGroupRequestData()
-                    .setGroupId(group.groupId())
-                    .setMembers(List.of(new MemberIdentity().setGroupInstanceId(instanceId)));
-            machine.applyResult(machine.getStateMachine().classicGroupLeave(context, request));
-            machine.recordDepartures();
         }
     }
 

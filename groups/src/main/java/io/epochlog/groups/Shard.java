@@ -37,6 +37,7 @@ final class Shard {
     private static final long EXPIRY_INTERVAL_MS = 600_000;
 
     private final GroupThread thread;
+    private final int partitionIndex;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
     private final OffsetMemory offsetMemory;
@@ -60,6 +61,7 @@ final class Shard {
             OffsetStore offsets,
             long logSizeBytes) {
         this.thread = thread;
+        this.partitionIndex = partitionIndex;
         this.liveRecords = liveRecords;
         this.offsets = offsets;
         this.offsetMemory = new OffsetMemory(thread, partitionIndex, liveRecords, offsets);
@@ -75,11 +77,13 @@ final class Shard {
         activeGroups.startGroups();
         scheduleExpiry();
         thread.addShard(this);
+        thread.getUnloadedGroups().removePartition(partitionIndex);
     }
 
     void close() {
         if (!closed) {
             closed = true;
+            thread.getUnloadedGroups().addPartition(partitionIndex, listGroups());
             writer.close();
             activeGroups.stopGroups();
             Objects.requireNonNull(expiryTimer).cancel();

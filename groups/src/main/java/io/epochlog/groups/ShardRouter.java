@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
@@ -11,6 +12,9 @@ import io.epochlog.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +86,32 @@ final class ShardRouter {
     List<OffsetsPartition> listLedPartitions() {
         partitions.values().removeIf(OffsetsPartition::hasEnded);
         return List.copyOf(partitions.values());
+    }
+
+    /** Returns whether an offsets partition has no leader, or is assigned to this broker, which does not lead it yet. */
+    boolean hasUnservedPartition() {
+        Topic topic = controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
+        return topic != null
+                && IntStream.range(0, topic.partitions().size()).anyMatch(index -> {
+                    BrokerIncarnation leader = topic.partitions().get(index).leader();
+                    OffsetsPartition partition = partitions.get(new PartitionId(topic.id(), index));
+                    return leader == null
+                            || !controller.getImage().isLive(leader)
+                            || (leader.brokerId() == runtime.nodeId() && (partition == null || partition.hasEnded()));
+                });
+    }
+
+    /** See {@link UnloadedGroups#completeListing}. */
+    void completeListing(List<ListedGroup> loadedGroups, Consumer<List<ListedGroup>> callback) {
+        GroupThread startedThread = thread;
+        if (startedThread == null) {
+            callback.accept(loadedGroups);
+        } else {
+            startedThread.postTask(() -> {
+                List<ListedGroup> groups = startedThread.getUnloadedGroups().completeListing(loadedGroups);
+                startedThread.postToStateThread(() -> callback.accept(groups));
+            });
+        }
     }
 
     private GroupThread getOrStartThread() {

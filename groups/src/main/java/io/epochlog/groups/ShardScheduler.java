@@ -16,6 +16,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
  */
 final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord> {
     private final EventLoop loop;
+    private final SessionClock clock;
     private final Consumer<TimeoutOperation<CoordinatorRecord>> runner;
     private final Map<String, Timeout> timeouts = new HashMap<>();
 
@@ -28,13 +29,13 @@ final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord> {
 
         private Timeout(String key, long delayNanos, TimeoutOperation<CoordinatorRecord> operation) {
             this.key = key;
-            this.deadlineNanos = loop.getMonotonicNanos() + delayNanos;
+            this.deadlineNanos = clock.registerDeadline(delayNanos);
             this.operation = operation;
             this.timer = loop.scheduleNanos(delayNanos, this::handleExpiry);
         }
 
         private void handleExpiry() {
-            long remainingNanos = deadlineNanos - loop.getMonotonicNanos();
+            long remainingNanos = deadlineNanos - clock.getActiveNanos();
             if (remainingNanos > 0) {
                 timer = loop.scheduleNanos(remainingNanos, this::handleExpiry);
             } else {
@@ -44,8 +45,9 @@ final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord> {
         }
     }
 
-    ShardScheduler(EventLoop loop, Consumer<TimeoutOperation<CoordinatorRecord>> runner) {
+    ShardScheduler(EventLoop loop, SessionClock clock, Consumer<TimeoutOperation<CoordinatorRecord>> runner) {
         this.loop = loop;
+        this.clock = clock;
         this.runner = runner;
     }
 
@@ -53,7 +55,7 @@ final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord> {
     public void schedule(
             String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
         long delayNanos = unit.toNanos(Math.max(0, delay));
-        long deadlineNanos = loop.getMonotonicNanos() + delayNanos;
+        long deadlineNanos = clock.registerDeadline(delayNanos);
         Timeout timeout = timeouts.get(key);
         if (timeout != null && timeout.deadlineNanos <= deadlineNanos) {
             timeout.deadlineNanos = deadlineNanos;

@@ -197,7 +197,8 @@ class CommittedOffsetsTest {
         fixture.deleteTopic("events");
         fixture.applyRecords(List.of(new MetadataRecord.PutTopic(new UUID(5, 5), "events", TopicConfig.DEFAULTS, 8)));
         fixture.applyRecords(CoordinatorFixture.describeTopic(new UUID(5, 5), "events", 4));
-        OffsetCommitRequestData request = client.createCommit(offset, 0);
+        OffsetCommitRequestData request = client.createCommit(offset, 0, 1);
+        request.topics().getFirst().partitions().getLast().setCommittedLeaderEpoch(8);
         request.topics()
                 .getFirst()
                 .setTopicId(new Uuid(5, 5))
@@ -206,7 +207,7 @@ class CommittedOffsetsTest {
                 .setCommittedLeaderEpoch(leaderEpoch);
 
         assertThat(fixture.awaitResponse(client.sendCommit(request, version))).isEqualTo(expectedError);
-        assertThat(client.fetchOffsets(0)).containsExactly(expectedError == Errors.NONE ? offset : -1);
+        assertThat(client.fetchOffsets(0, 1)).containsExactly(expectedError == Errors.NONE ? offset : -1, offset);
     }
 
     @Test

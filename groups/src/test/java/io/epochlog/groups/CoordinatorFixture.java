@@ -57,8 +57,7 @@ final class CoordinatorFixture {
     static final GroupSettings SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 1_000_000, 4 << 20);
     static final GroupSettings SMALL_LOG_SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 200, 1_000);
     private static final BrokerIncarnation BROKER = new BrokerIncarnation(1, 1);
-    private static final PartitionState PARTITION =
-            new PartitionState(List.of(1), List.of(), BROKER, 0, 0, List.of(BROKER), null, -1, -1, 0, List.of());
+    private static final PartitionState PARTITION = createPartition(BROKER);
 
     final Simulation simulation;
     final SimulatedNode node;
@@ -105,6 +104,11 @@ final class CoordinatorFixture {
     void deleteTopic(String name) {
         applyRecords(
                 List.of(new MetadataRecord.RemoveTopic(image.findTopic(name).id())));
+    }
+
+    static PartitionState createPartition(BrokerIncarnation leader) {
+        return new PartitionState(
+                List.of(leader.brokerId()), List.of(), leader, 0, 0, List.of(leader), null, -1, -1, 0, List.of());
     }
 
     static List<MetadataRecord> describeTopic(UUID topicId, String name, int partitionCount) {

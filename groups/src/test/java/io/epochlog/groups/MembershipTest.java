@@ -11,6 +11,8 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -157,6 +159,15 @@ class MembershipTest {
                 fixture.call(new ConsumerGroupDescribeRequestData().setGroupIds(List.of("billing")), 1);
         assertThat(response.groups().getFirst().assignorName()).isEqualTo(ColocatedAssignor.NAME);
         assertThat(response.groups().getFirst().members().getFirst().rackId()).isNull();
+    }
+
+    @Test
+    void refusesListingWhileOffsetsPartitionHasNoCoordinator() {
+        formGroup();
+        fixture.leader.endLeadership();
+
+        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
+        assertThat(response.errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
     }
 
     @Test

@@ -1,0 +1,98 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Groups stay intact and visible through a coordinator's pause, a failover and the limit on members' memory. */
+class CoordinatorDisruptionTest {
+    private static final GroupSettings SETTINGS = new GroupSettings(
+            1, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 1 << 20, 1 << 20);
+
+    private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, SETTINGS);
+    private final ClassicMember member = new ClassicMember(fixture, 9);
+
+    @Test
+    void excludesOwnPauseFromSessionTimeouts() {
+        fixture.awaitResponse(member.joinAndSync());
+        fixture.node.pause();
+        fixture.simulation.runForMs(50_000);
+        fixture.node.resume();
+        fixture.simulation.runForMs(40_000);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+        fixture.simulation.runForMs(45_100);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cooperative-sticky, NONE", "custom, INCONSISTENT_GROUP_PROTOCOL"})
+    void checksAssignorAgainstAllProtocolsOfLoadedMembers(String protocolName, Errors expectedError) {
+        member.protocolNames = List.of("range", "cooperative-sticky");
+        fixture.awaitResponse(member.joinAndSync());
+        fixture.failOver();
+        ClassicMember added = new ClassicMember(fixture, 9);
+        added.protocolNames = List.of(protocolName);
+
+        assertThat(fixture.awaitResponse(added.sendJoin()).errorCode())
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        fixture.awaitResponse(member.joinAndSync());
+        assertThat(fixture.awaitResponse(added.sendJoin()).errorCode()).isEqualTo(expectedError.code());
+    }
+
+    @Test
+    void admitsOnlyClassicMembersWhoseRecordFitsMemoryLimit() {
+        List<CompletableFuture<Short>> errorCodes = Stream.generate(() -> new ClassicMember(fixture, 3))
+                .limit(10)
+                .map(added -> {
+                    added.subscriptionUserData = new byte[42_000];
+                    return added.sendJoin().thenCompose(join -> syncIfAdmitted(added, join));
+                })
+                .toList();
+
+        assertThat(errorCodes.stream().map(fixture::awaitResponse).map(Errors::forCode))
+                .containsOnly(Errors.NONE, Errors.GROUP_MAX_SIZE_REACHED);
+        assertThat(fixture.getCount("group_resets_total")).isZero();
+    }
+
+    @Test
+    void listsGroupsOfMovedPartitionBriefly() {
+        fixture.awaitResponse(member.joinAndSync());
+        BrokerIncarnation successor = new BrokerIncarnation(2, 1);
+        fixture.leader.endLeadership();
+        fixture.applyRecords(List.of(
+                new MetadataRecord.PutBroker(new BrokerState(
+                        successor, fixture.getImage().findBroker(1).profile(), true, false)),
+                new MetadataRecord.PutPartition(
+                        new PartitionId(
+                                fixture.getImage()
+                                        .findTopic(Topic.OFFSETS_TOPIC_NAME)
+                                        .id(),
+                                0),
+                        CoordinatorFixture.createPartition(successor))));
+
+        assertThat(fixture.listGroups()).extracting(ListedGroup::groupState).containsExactly("Stable");
+        fixture.simulation.runForMs(2_100);
+        assertThat(fixture.listGroups()).isEmpty();
+    }
+
+    private static CompletableFuture<Short> syncIfAdmitted(ClassicMember joined, JoinGroupResponseData join) {
+        return join.errorCode() == Errors.NONE.code()
+                ? joined.sendSync(join).thenApply(response -> response.errorCode())
+                : CompletableFuture.completedFuture(join.errorCode());
+    }
+}

@@ -1,0 +1,80 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.TopicConfig;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs. Only {@link PromiseViolation} counts as the expected failure, so a failed set-up fails the build. */
+class KnownGroupIssuesTest {
+    private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
+    private final OffsetClient client =
+            new OffsetClient(fixture, "billing", "events", fixture.createTopic("events", 2));
+
+    static final class PromiseViolation extends AssertionError {
+        private static final long serialVersionUID = 1;
+
+        PromiseViolation(String message) {
+            super(message);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void reassignsPartitionsOfMemberWhoseLeaveIsLostInFailover() {
+        SimulatedGroup group = new SimulatedGroup(fixture, "billing");
+        SimulatedGroup.Member leaving = group.addMember(List.of("events"));
+        group.addMember(List.of("events"));
+        group.awaitBalance(2, 5_000);
+
+        leaving.crash();
+        fixture.failOver();
+        fixture.simulation.runForMs(15_000);
+
+        assertPromise(group.isBalanced(2), "a partition has no owner 15 s after the failover");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void refusesPositionWithoutEpochInDeletedTopic() {
+        OffsetCommitRequestData commit = client.createCommit(100, 0);
+        fixture.deleteTopic("events");
+        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(new UUID(5, 5), "events", TopicConfig.DEFAULTS, 8)));
+        fixture.applyRecords(CoordinatorFixture.describeTopic(new UUID(5, 5), "events", 2));
+
+        // Version 5 has neither leader epochs nor topic IDs.
+        fixture.awaitResponse(client.sendCommit(commit, 5));
+
+        assertPromise(client.fetchOffsets().isEmpty(), "the recreated topic has inherited offset=100");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void appliesNothingOfCommitThatFailsForDeletedTopic() {
+        OffsetCommitRequestData commit = client.createCommit(9, 0);
+        commit.setTopics(List.of(
+                commit.topics().getFirst(),
+                commit.topics().getFirst().duplicate().setName("deleted")));
+
+        OffsetCommitResponseData response = fixture.call(commit, 8);
+
+        assertThat(response.topics()).hasSize(2);
+        assertPromise(
+                response.topics().stream()
+                                .allMatch(topic -> topic.partitions().getFirst().errorCode() == 0)
+                        || client.fetchOffsets().isEmpty(),
+                "a commit with an error has stored offset=9");
+    }
+
+    private static void assertPromise(boolean holds, String violation) {
+        if (!holds) {
+            throw new PromiseViolation(violation);
+        }
+    }
+}
