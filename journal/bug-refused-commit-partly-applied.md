@@ -1,0 +1,8 @@
+# A refused commit was partly applied
+
+- **Found:** An independent tester (a model), with oversized metadata on one of two partitions (D20).
+- **Cause:** Validation and authorization removed the invalid entries and stored the rest.
+- **Fix:** Oversized metadata, an unknown partition or a denied topic refuses the whole commit.
+- **Failed attempt, open:** a position in a deleted topic is refused alone (`KnownGroupIssuesTest`). When it refused the whole commit, a default librdkafka consumer committed nothing in its other topic for the 25 s observed, since every automatic commit repeated that position.
+- **Test:** `CommittedOffsetsTest.refusesWholeCommitWithOneInvalidPartition`, `AuthorizationTest.deniesWholeCommitWithOneDeniedTopic`.
+- **Cost:** Kafka would store the valid entries.

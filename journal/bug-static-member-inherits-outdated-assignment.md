@@ -1,0 +1,7 @@
+# A static classic member's restart left partitions unassigned
+
+- **Found:** An independent tester (a model) added a topic or partitions around a restart (D16).
+- **Cause:** Kafka gives the successor its predecessor's assignment without running an assignor. Below JoinGroup 9, no client then knows that it leads.
+- **Fix:** `ClassicOwnership` starts a rebalance if the topics changed or a subscribed partition is unassigned. It checks after a static replacement, a topic change and a load.
+- **Test:** `PartitionOwnershipTest`. `RandomOwnershipTest` failed 22 of 200 seeds before the ownership fixes, and passes 3,000.
+- **Cost:** A static group whose custom assignor omits partitions rebalances once at each of those events.
