@@ -248,8 +248,9 @@ final class InSyncSet {
                 && !state.targetReplicas().contains(follower.getIdentity().brokerId());
     }
 
+    /** A leader with a full disk does not count, because it is replaced only once two other members can write. */
     private boolean hasEnoughFastMembers() {
-        return 1
+        return (context.store().isDiskFull() ? 0 : 1)
                         + followers.stream()
                                 .filter(follower -> follower.isHealthyMember() && !isSlow(follower))
                                 .count()

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /**
  * Supplies the offset gaps of forced elections to commands that count records. The request needs the DESCRIBE permission on
@@ -53,7 +54,7 @@ public final class GapQueries {
                 if (!unavailableTopics.contains(partition.topic())) {
                     recordCounts.put(partition, fetchGaps(partition).countRecordsBelow(offset));
                 }
-            } catch (CommandException _) {
+            } catch (CommandException | AuthorizationException _) {
                 unavailableTopics.add(partition.topic());
             }
         });

@@ -52,9 +52,21 @@ final class PartitionQuarantine {
         return fileLocations;
     }
 
-    /** Returns why a file could not be read in full. */
+    /** Returns why the removed batches may be incomplete. */
     List<String> getProblems() {
         return problems;
+    }
+
+    /** Adds a problem if {@code replica} has not joined an epoch since the forced election, and still holds removed records. */
+    void checkTruncation(int brokerId, ReplicaState replica, int lastForcedEpoch) {
+        EpochHistory replicaHistory = new EpochHistory();
+        replica.history().forEach(replicaHistory::addEntry);
+        long lastOffset = replica.logEndOffset() - 1;
+        if (replicaHistory.getLastEpoch() < lastForcedEpoch
+                && lastOffset >= replica.logStartOffset()
+                && !isInLog(new LogPosition(replicaHistory.findEpochAt(lastOffset), lastOffset))) {
+            problems.add("broker " + brokerId + " has not moved the removed records to its quarantine yet");
+        }
     }
 
     List<RemovedRange> listRanges() {

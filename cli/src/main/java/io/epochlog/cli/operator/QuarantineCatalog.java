@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,6 +32,7 @@ final class QuarantineCatalog {
     /** WAL files and extents that are not split by partition yet. */
     private final List<QuarantineFile.Stored> sharedFiles = new ArrayList<>();
 
+    private final Map<Integer, Set<String>> fileNamesByBrokerId = new HashMap<>();
     private final List<String> problems = new ArrayList<>();
 
     /** The options that select partitions and files. */
@@ -83,6 +85,11 @@ final class QuarantineCatalog {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        fileNamesByBrokerId.forEach((brokerId, fileNames) -> {
+            if (!fileNames.containsAll(fetchFileNames(brokerId))) {
+                problems.add("broker " + brokerId + " has quarantined further records meanwhile");
+            }
+        });
         filesByPartition.values().stream()
                 .flatMap(List::stream)
                 .filter(QuarantineFile.Local.class::isInstance)
@@ -105,8 +112,13 @@ final class QuarantineCatalog {
                 }
                 String prefix = topic.name() + "-" + index + ": ";
                 try {
+                    PartitionState state = topic.partitions().get(index);
+                    Map<Integer, ReplicaState> replicas =
+                            cluster.fetchReplicas(topic, List.of(index)).getOrDefault(index, Map.of());
                     PartitionQuarantine quarantine = new PartitionQuarantine(
-                            fetchLeaderLog(topic, index), gaps.apply(index), listFiles(topic, index));
+                            selectLeaderLog(state, replicas), gaps.apply(index), listFiles(topic, index));
+                    replicas.forEach((brokerId, replica) ->
+                            quarantine.checkTruncation(brokerId, replica, state.lastForcedEpoch()));
                     quarantine.getProblems().forEach(problem -> problems.add(prefix + problem));
                     visitor.visitPartition(topic, index, quarantine);
                 } catch (CommandException | IOException e) {
@@ -133,13 +145,9 @@ final class QuarantineCatalog {
     }
 
     /** Until its epoch starts, the leader of a forced election can still hold records that it will remove. */
-    private ReplicaState fetchLeaderLog(Topic topic, int index) {
-        PartitionState state = topic.partitions().get(index);
-        ReplicaState log = state.leader() == null
-                ? null
-                : cluster.fetchReplicas(topic, List.of(index))
-                        .getOrDefault(index, Map.of())
-                        .get(state.leader().brokerId());
+    private static ReplicaState selectLeaderLog(PartitionState state, Map<Integer, ReplicaState> replicas) {
+        ReplicaState log =
+                state.leader() == null ? null : replicas.get(state.leader().brokerId());
         if (log == null || log.history().isEmpty() || log.history().getLast().epoch() < state.lastForcedEpoch()) {
             throw new CommandException("no leader serves the partition");
         }
@@ -151,14 +159,22 @@ final class QuarantineCatalog {
     }
 
     private void addBrokerFiles(int brokerId) {
+        List<String> fileNames = fetchFileNames(brokerId);
+        fileNames.forEach(name -> addFile(new QuarantineFile.Remote(cluster, brokerId, name)));
+        if (cluster.getFailure(brokerId) == null) {
+            fileNamesByBrokerId.put(brokerId, Set.copyOf(fileNames));
+        }
+    }
+
+    private List<String> fetchFileNames(int brokerId) {
         OperatorResponse response = cluster.askBroker(brokerId, new OperatorRequest.ListQuarantineFiles());
         if (response instanceof OperatorResponse.QuarantineFiles(List<String> fileNames)) {
-            fileNames.forEach(name -> addFile(new QuarantineFile.Remote(cluster, brokerId, name)));
+            return fileNames;
         } else if (response instanceof OperatorResponse.Failure(String message)) {
             throw new CommandException("broker " + brokerId + ": " + message);
-        } else {
-            problems.add("cannot read a quarantine: " + cluster.getFailure(brokerId));
         }
+        problems.add("cannot read a quarantine: " + cluster.getFailure(brokerId));
+        return List.of();
     }
 
     /** Returns false for a file that holds no records. */

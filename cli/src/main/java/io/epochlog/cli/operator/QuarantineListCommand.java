@@ -7,9 +7,11 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.OffsetGaps;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -51,7 +53,9 @@ final class QuarantineListCommand implements Callable<Integer> {
         /** The group has committed the removed records below its offset. */
         DIVERGED,
         /** The group has resumed, so its offset no longer shows which removed records it read. */
-        AFTER_GAP
+        AFTER_GAP,
+        /** The election left no gap, so offsets were reused and show nothing. */
+        UNKNOWN
     }
 
     record AffectedGroup(String groupId, long committedOffset, GroupPosition position) {}
@@ -89,7 +93,9 @@ final class QuarantineListCommand implements Callable<Integer> {
         void addGroup(String groupId, long committedOffset) {
             OffsetGaps allGaps = new OffsetGaps(gaps);
             GroupPosition position;
-            if (allGaps.isDiverged(committedOffset)) {
+            if (gaps.isEmpty()) {
+                position = GroupPosition.UNKNOWN;
+            } else if (allGaps.isDiverged(committedOffset)) {
                 position = GroupPosition.DIVERGED;
             } else if (allGaps.skipForward(committedOffset) > committedOffset) {
                 position = GroupPosition.AT_GAP;
@@ -115,16 +121,22 @@ final class QuarantineListCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        Set<TopicPartition> forcedPartitions = new HashSet<>();
         Report report = ClusterView.queryCluster(connection, cluster -> {
             QuarantineCatalog catalog = new QuarantineCatalog(cluster, selection);
             List<PartitionEntry> entries = new ArrayList<>();
-            catalog.visitPartitions((topic, index, quarantine) -> entries.add(new PartitionEntry(
-                    topic.name(),
-                    index,
-                    quarantine.getGaps().gaps(),
-                    quarantine.listRanges(),
-                    quarantine.getFileLocations(),
-                    new ArrayList<>())));
+            catalog.visitPartitions((topic, index, quarantine) -> {
+                if (topic.partitions().get(index).lastForcedEpoch() >= 0) {
+                    forcedPartitions.add(new TopicPartition(topic.name(), index));
+                }
+                entries.add(new PartitionEntry(
+                        topic.name(),
+                        index,
+                        quarantine.getGaps().gaps(),
+                        quarantine.listRanges(),
+                        quarantine.getFileLocations(),
+                        new ArrayList<>()));
+            });
             entries.removeIf(
                     entry -> entry.gaps().isEmpty() && entry.removedRanges().isEmpty());
             return new Report(entries, catalog.getProblems());
@@ -133,7 +145,8 @@ final class QuarantineListCommand implements Callable<Integer> {
             addGroups(
                     admin,
                     report.partitions().stream()
-                            .filter(entry -> !entry.gaps().isEmpty())
+                            .filter(entry ->
+                                    forcedPartitions.contains(new TopicPartition(entry.topic(), entry.partition())))
                             .collect(Collectors.toMap(
                                     entry -> new TopicPartition(entry.topic(), entry.partition()), entry -> entry)));
         } catch (ExecutionException e) {
@@ -147,6 +160,13 @@ final class QuarantineListCommand implements Callable<Integer> {
             throws ExecutionException, InterruptedException {
         Map<String, ListConsumerGroupOffsetsSpec> requests = new HashMap<>();
         if (!entries.isEmpty()) {
+            // OffsetFetch silently omits the topics that the caller may not describe.
+            admin.describeTopics(entries.keySet().stream()
+                            .map(TopicPartition::topic)
+                            .distinct()
+                            .toList())
+                    .allTopicNames()
+                    .get();
             admin.listGroups()
                     .all()
                     .get()

@@ -14,9 +14,11 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.jspecify.annotations.Nullable;
 
-/** The reassignments in progress, and how much each still has to copy. */
-record ReassignmentStatus(long throttleBytesPerSecond, long remainingBytes, List<Move> partitions) {
+/** The reassignments in progress, and how much each still has to copy. The throttle is null if the caller may not read it. */
+record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long remainingBytes, List<Move> partitions) {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** {@code unreachable} lists the added brokers that did not answer, for which the move is waiting. */
@@ -43,7 +45,7 @@ record ReassignmentStatus(long throttleBytesPerSecond, long remainingBytes, List
                         .flatMap(entry -> describeMoves(cluster, entry.getKey(), entry.getValue()).stream())
                         .toList());
         return new ReassignmentStatus(
-                ReassignmentRequests.fetchThrottle(admin),
+                fetchThrottleIfAuthorized(admin),
                 moves.stream().mapToLong(Move::remainingBytes).sum(),
                 moves);
     }
@@ -62,8 +64,9 @@ record ReassignmentStatus(long throttleBytesPerSecond, long remainingBytes, List
     }
 
     String formatSummary() {
-        String throttle =
-                "the throttle is " + ByteRateConverter.formatBytes(throttleBytesPerSecond) + "/s per sending broker";
+        String throttle = throttleBytesPerSecond == null
+                ? "showing the throttle needs DescribeConfigs on the cluster"
+                : "the throttle is " + ByteRateConverter.formatBytes(throttleBytesPerSecond) + "/s per sending broker";
         if (partitions.isEmpty()) {
             return "No partition is moving; " + throttle + ".";
         }
@@ -96,6 +99,18 @@ record ReassignmentStatus(long throttleBytesPerSecond, long remainingBytes, List
                 .mapToLong(ReplicaState::sizeBytes)
                 .max()
                 .orElse(0);
+    }
+
+    private static @Nullable Long fetchThrottleIfAuthorized(Admin admin)
+            throws ExecutionException, InterruptedException {
+        try {
+            return ReassignmentRequests.fetchThrottle(admin);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof AuthorizationException) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     private static List<Move> describeMoves(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.OffsetGap;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,5 +19,13 @@ final class QuarantineListCommandTest {
                 new QuarantineListCommand.PartitionEntry("events", 0, gaps, List.of(), List.of(), new ArrayList<>());
         entry.addGroup("billing", offset);
         assertThat(entry.groups().getFirst().position()).isEqualTo(expected);
+    }
+
+    @Test
+    void offsetShowsNothingWithoutAGap() {
+        var entry = new QuarantineListCommand.PartitionEntry(
+                "events", 0, List.of(), List.of(), List.of(), new ArrayList<>());
+        entry.addGroup("billing", 10);
+        assertThat(entry.groups().getFirst().position()).isEqualTo(QuarantineListCommand.GroupPosition.UNKNOWN);
     }
 }

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log is {@code 1:[0,3)}, followed by the forced epoch 5, whose gap ends at offset 1,000. */
 final class RestorePlanTest {
@@ -235,6 +236,35 @@ final class RestorePlanTest {
         assertThat(batch)
                 .map(record -> record.offset() + "@" + record.timestamp())
                 .containsExactly("1000@500", "1001@7");
+    }
+
+    @ParameterizedTest(name = "endOffset={0}")
+    @ValueSource(longs = {3, 4})
+    void reportsReplicaThatStillHoldsRemovedRecords(long endOffset) {
+        PartitionQuarantine quarantine = readQuarantine();
+        quarantine.checkTruncation(
+                2,
+                new ReplicaState(
+                        quarantine.getLeaderLog().partitionId(),
+                        List.of(new EpochEntry(1, 0)),
+                        0,
+                        3,
+                        endOffset,
+                        new LogPosition(1, endOffset),
+                        0),
+                5);
+        assertThat(quarantine.getProblems()).hasSize(endOffset > 3 ? 1 : 0);
+    }
+
+    /** Release 0.1.0 forgot at a forced election that offset 3 had been deleted, and left no gap. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void neverRestoresRecordsThatWereDeletedBeforeAnElectionWithoutAGap() throws IOException {
+        QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "deleted", "removed"));
+        PartitionQuarantine quarantine =
+                new PartitionQuarantine(readQuarantine().getLeaderLog(), OffsetGaps.NONE, List.of(file));
+        new RestorePlan(quarantine, target, true).appendMissingRecords();
+        assertThat(listValues()).doesNotContain("deleted");
     }
 
     @Test

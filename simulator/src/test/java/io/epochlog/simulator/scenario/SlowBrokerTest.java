@@ -10,6 +10,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.RetriedAppend;
+import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.Simulation;
 import java.util.HashSet;
 import java.util.List;
@@ -146,6 +147,20 @@ final class SlowBrokerTest {
         scenario.runForMs(15_000);
 
         assertThat(scenario.cluster.getCount(DEMOTIONS)).isEqualTo(1);
+    }
+
+    @Test
+    void excludedBrokerRejoinsSoThatALeaderWithAFullDiskIsReplaced() {
+        startLoad();
+        startSlowdown(B, Slowdown.SLOW_DISK);
+        simulation.runUntil(() -> isExcluded(B), 9_000);
+
+        SimulatedDisk disk = scenario.getNode(A).getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() * 17 / 16);
+        simulation.runUntil(
+                () -> scenario.getLeaderId() != A
+                        && scenario.isEpochCommitted(scenario.getLeaderId(), Scenario.PARTITION_ID),
+                5_000);
     }
 
     private static ClusterScenario createScenario() {
