@@ -5,9 +5,9 @@ import io.epochlog.kafka.common.EpochCommitWaiter;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ConsumerState;
+import io.epochlog.kafka.session.DiskReadQueue;
 import io.epochlog.kafka.session.DivergedPositions;
 import io.epochlog.kafka.session.Exchange;
-import io.epochlog.kafka.session.MemoryBudget;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -69,7 +69,8 @@ public final class OffsetLookupHandler {
                         partition.partitionIndex(),
                         partition.currentLeaderEpoch(),
                         onError,
-                        leader -> findOffset(leader, partition.timestamp(), onError, onFound));
+                        leader -> findOffset(
+                                exchange.getSession().getDiskReads(), leader, partition.timestamp(), onError, onFound));
             }
         }
         barrier.completePart();
@@ -163,7 +164,11 @@ public final class OffsetLookupHandler {
     }
 
     private void findOffset(
-            PartitionLeader leader, long timestamp, Consumer<Errors> onError, Consumer<TimestampLookup.Found> onFound) {
+            DiskReadQueue diskReads,
+            PartitionLeader leader,
+            long timestamp,
+            Consumer<Errors> onError,
+            Consumer<TimestampLookup.Found> onFound) {
         PartitionLog log = leader.getLog();
         if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
@@ -182,7 +187,8 @@ public final class OffsetLookupHandler {
                     onError,
                     () -> onFound.accept(new TimestampLookup.Found(leader.getLatestOffset(), -1, leader.getEpoch())));
         } else if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-            confirmHighWatermark(leader, onError, () -> findOffsetByTimestamp(leader, timestamp, onError, onFound));
+            confirmHighWatermark(
+                    leader, onError, () -> findOffsetByTimestamp(diskReads, leader, timestamp, onError, onFound));
         } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             onFound.accept(createAbsentOffset()); // There is no tiered storage.
@@ -213,10 +219,14 @@ public final class OffsetLookupHandler {
     }
 
     private void findOffsetByTimestamp(
-            PartitionLeader leader, long timestamp, Consumer<Errors> onError, Consumer<TimestampLookup.Found> onFound) {
-        context.budget().diskReads().reserveBytes(MemoryBudget.MIN_DISK_READ_BYTES, reservation -> {
+            DiskReadQueue diskReads,
+            PartitionLeader leader,
+            long timestamp,
+            Consumer<Errors> onError,
+            Consumer<TimestampLookup.Found> onFound) {
+        diskReads.submitRead(onReadEnd -> {
             Consumer<TimestampLookup> completion = lookup -> {
-                reservation.releaseBytes();
+                onReadEnd.run();
                 if (!leader.isServing()) {
                     onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
                     return;
