@@ -1,4 +1,5 @@
 # Prometheus alert rules. Each expression ends with its threshold; MonitoringTest relies on that.
+# increase() misses what a process counts before its first scrape, so the hourly rules also read the counters of young processes.
 groups:
   - name: epochlog
     rules:
@@ -56,7 +57,7 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} stopped {{ $value }} replicas whose leader contradicts committed records.'
       - alert: EpochlogFilesDeleted
-        expr: increase(epochlog_storage_restored_files_total[1h]) > 0
+        expr: (epochlog_storage_restored_files_total > 0 and epochlog_uptime_seconds < 3600 or increase(epochlog_storage_restored_files_total[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: 'Another program deleted files of {{ $labels.instance }}, whose log names them.'
@@ -67,17 +68,17 @@ groups:
         annotations:
           summary: 'The clock of {{ $labels.instance }} is off by {{ $value }} ms. A second wrong clock can expire records early.'
       - alert: EpochlogForcedElection
-        expr: sum by (job) (increase(epochlog_controller_forced_elections_total[1h])) > 0
+        expr: sum by (job) (epochlog_controller_forced_elections_total > 0 and epochlog_uptime_seconds < 3600 or increase(epochlog_controller_forced_elections_total[1h])) > 0
         labels: {severity: critical}
         annotations:
           summary: 'An operator forced an election. Acknowledged records may have moved to quarantine files.'
       - alert: EpochlogDiskDataLost
-        expr: sum by (job) (increase(epochlog_controller_disk_losses_total[1h])) > 0
+        expr: sum by (job) (epochlog_controller_disk_losses_total > 0 and epochlog_uptime_seconds < 3600 or increase(epochlog_controller_disk_losses_total[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: 'A broker registered with an empty, damaged or old disk.'
       - alert: EpochlogDamageFound
-        expr: increase(epochlog_storage_damage_detections_total[1h]) > 0
+        expr: (epochlog_storage_damage_detections_total > 0 and epochlog_uptime_seconds < 3600 or increase(epochlog_storage_damage_detections_total[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} found damaged data, which it repairs from other replicas. Check its disk.'
@@ -139,12 +140,12 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} refuses a producer without enable.idempotence=true. Its log names the client.'
       - alert: EpochlogProducerReusesSequences
-        expr: increase(epochlog_kafka_reused_sequences_total[1h]) > 0
+        expr: (epochlog_kafka_reused_sequences_total > 0 and epochlog_uptime_seconds < 3600 or increase(epochlog_kafka_reused_sequences_total[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: 'A producer reuses sequences and can lose records. The log of {{ $labels.instance }} names it; sarama needs 1.62.0.'
       - alert: EpochlogUnknownCommittedEpoch
-        expr: increase(epochlog_kafka_unknown_committed_epochs_total[1h]) > 0
+        expr: (epochlog_kafka_unknown_committed_epochs_total > 0 and epochlog_uptime_seconds < 3600 or increase(epochlog_kafka_unknown_committed_epochs_total[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: 'A group cannot resume from a leader epoch that its partition has not reached. The log of {{ $labels.instance }} names the group.'
@@ -157,7 +158,9 @@ groups:
       - alert: EpochlogGroupBehind
         expr: |-
           sum by (job, group, topic) (clamp_min(
-            max by (job, topic, partition) (epochlog_partition_high_watermark offset 5m)
+            (max by (job, topic, partition) (epochlog_partition_high_watermark offset 5m)
+              unless max by (job, topic, partition) (epochlog_partition_high_watermark offset 5m)
+              > max by (job, topic, partition) (epochlog_partition_high_watermark))
             - on (job, topic, partition) group_right ()
             max by (job, group, topic, partition) (epochlog_group_committed_offset), 0)) > 0
         for: 1m

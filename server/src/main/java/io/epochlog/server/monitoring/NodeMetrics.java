@@ -4,6 +4,7 @@ import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.List;
 import org.slf4j.Logger;
@@ -22,6 +23,10 @@ public final class NodeMetrics {
                 List.of("node_id", "role"),
                 Runnable::run,
                 sink -> sink.addSample(1, Integer.toString(nodeId), role)));
+        metrics.registerGauge(
+                "uptime_seconds",
+                "How long this process has run.",
+                () -> ManagementFactory.getRuntimeMXBean().getUptime() / 1_000);
         metrics.registerGaugeFamily(new GaugeFamily(
                 "certificate_expiry_timestamp_seconds",
                 "When the first certificate that this node presents expires; in the far future without TLS.",

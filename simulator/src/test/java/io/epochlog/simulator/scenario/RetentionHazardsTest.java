@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R11: records expire by the committed settings and the true time. Broker A leads at first. */
 final class RetentionHazardsTest {
@@ -164,6 +165,26 @@ final class RetentionHazardsTest {
         scenario.commitRecords(C, 3_000);
         scenario.runForMs(3_000);
         assertThat(listLogStarts(A, B, C)).allMatch(offset -> offset >= 10);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void recordsExpireAgainAfterOneOfTwoClocksWasAhead() {
+        List<Long> logStarts = Scenario.runSetUp(() -> {
+            setRetention(A, 1_000);
+            scenario.getNode(C).kill();
+            scenario.getNode(B).shiftWallClock(DAY_MS);
+            scenario.runForMs(4_000);
+            scenario.commitRecords(A, 10);
+            scenario.getNode(B).shiftWallClock(-DAY_MS);
+            scenario.recoverBrokers(C);
+            scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+            assertThat(scenario.connectClient(A).deleteRecords(10)).isEqualTo("logStartOffset=10");
+            scenario.commitRecords(A, 10);
+            scenario.runForMs(5_000);
+            return listLogStarts(A, B, C);
+        });
+        assertThat(logStarts).containsOnly(20L);
     }
 
     private void assertExpiryAfterRetention(Integer... brokerIds) {

@@ -50,7 +50,21 @@ class CommandPermissionTest {
         fixture.getClients().produceRecords(TOPIC, 5);
         control.killTogether(List.of(1, 2));
         fixture.getCluster().startNode(0);
-ClusterControl.waitUntil("the election is forced", () -> control.runCommand("partition", "force-election", TOPIC, "0", "--broker=0", "--accept-data-loss").exitCode() == 0);
+        ClusterControl.waitUntil(
+                "the election is forced",
+                () -> control.runCommand(
+                                        "partition",
+                                        "force-election",
+                                        TOPIC,
+                                        "0",
+                                        "--broker=0",
+                                        "--accept-data-loss",
+                                        "--command-config="
+                                                + fixture.getCluster()
+                                                        .getSecurity()
+                                                        .getClientConfigFile())
+                                .exitCode()
+                        == 0);
         fixture.getCluster().startCluster();
         fixture.getClients().produceRecords(TOPIC, 1);
         try (Admin admin = fixture.getClients().createAdmin()) {
