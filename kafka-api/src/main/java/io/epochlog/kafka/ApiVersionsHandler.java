@@ -41,7 +41,6 @@ final class ApiVersionsHandler implements RequestDecoder {
     /** KIP-1242: the client expected another cluster or broker at this address. */
     private boolean isMisrouted(ApiVersionsRequestData request) {
         return (request.clusterId() != null
-                        && context.getImage().getClusterId() != null
                         && !request.clusterId().equals(KafkaIds.formatClusterId(context.getImage())))
                 || (request.nodeId() >= 0
                         && request.nodeId() != context.runtime().nodeId());

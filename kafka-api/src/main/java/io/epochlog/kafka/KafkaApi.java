@@ -57,10 +57,8 @@ import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -153,11 +151,11 @@ public final class KafkaApi {
         apis.registerInPlaceHandler(ApiKeys.FETCH, StartMode.SERIAL, new FetchHandler(context));
         OffsetLookupHandler lookups = new OffsetLookupHandler(context);
         apis.registerHandler(
-                ApiKeys.LIST_OFFSETS, StartMode.PIPELINED, ListOffsetsRequestData::new, lookups::handleListOffsets);
+                ApiKeys.LIST_OFFSETS, StartMode.PIPELINED, LookupParser::parseListOffsets, lookups::handleListOffsets);
         apis.registerHandler(
                 ApiKeys.OFFSET_FOR_LEADER_EPOCH,
                 StartMode.PIPELINED,
-                OffsetForLeaderEpochRequestData::new,
+                LookupParser::parseOffsetForLeaderEpoch,
                 lookups::handleOffsetForLeaderEpoch);
         apis.registerHandler(
                 ApiKeys.INIT_PRODUCER_ID,

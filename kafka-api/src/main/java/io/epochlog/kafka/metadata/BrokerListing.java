@@ -39,12 +39,12 @@ final class BrokerListing {
     List<BrokerState> listBrokers(MetadataImage image, Session session) {
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
         boolean keepsFailed = session.isLibrdkafkaClient()
-                && (session.getMetadataHistory().hasNamedTopic()
+                && (session.getMetadataRequestState().hasConsumerRequest()
                         || session.getConsumerState().getFetchState() != null);
         List<BrokerState> brokers = image.getBrokers().stream()
                 .filter(broker -> broker.live() || noneLive || (keepsFailed && hasFailedRecently(broker)))
                 .toList();
-        session.getMetadataHistory().setListedBrokerCount(brokers.size());
+        session.getMetadataRequestState().setListedBrokerCount(brokers.size());
         return brokers;
     }
 
@@ -79,7 +79,7 @@ final class BrokerListing {
     private void disconnectUninformedClients(MetadataImage image) {
         long liveCount = image.getBrokers().stream().filter(BrokerState::live).count();
         for (Session session : sessions.listSessions()) {
-            if (session.isJavaClient() && session.getMetadataHistory().getListedBrokerCount() <= liveCount / 2) {
+            if (session.isJavaClient() && session.getMetadataRequestState().getListedBrokerCount() <= liveCount / 2) {
                 session.closeAfterRequests();
             }
         }

@@ -82,7 +82,9 @@ public final class MetadataHandler {
      */
     public void handleMetadata(Exchange exchange, MetadataRequestData request) {
         if (request.topics() != null && !request.topics().isEmpty()) {
-            exchange.getSession().getMetadataHistory().recordNamedTopic();
+            if (!request.allowAutoTopicCreation()) {
+                exchange.getSession().getMetadataRequestState().recordConsumerRequest();
+            }
             Set<MetadataRequestTopic> distinctTopics = new TreeSet<>(TOPIC_ORDER);
             request.topics().removeIf(topic -> !distinctTopics.add(topic));
         }
@@ -214,7 +216,7 @@ public final class MetadataHandler {
                 return 0;
             }
             Session session = exchange.getSession();
-            if (session.getMetadataHistory()
+            if (session.getMetadataRequestState()
                             .updateBacklogMs(
                                     session.countWaitingRequests(ApiKeys.METADATA) >= MIN_BACKLOG_REQUESTS,
                                     context.getLoop().getMonotonicMs())

@@ -109,16 +109,6 @@ public final class Exchange implements Runnable {
         return apiKey == key.id;
     }
 
-    /** Any answer to such a first request makes kafka-python use protocol versions that are not served, for good. */
-    boolean isVersionProbe() {
-        return version == 0
-                && clientId != null
-                && clientId.startsWith("kafka-python")
-                && (apiKey == ApiKeys.LIST_GROUPS.id
-                        || apiKey == ApiKeys.FIND_COORDINATOR.id
-                        || apiKey == ApiKeys.METADATA.id);
-    }
-
     boolean isProduce() {
         return apiKey == ApiKeys.PRODUCE.id;
     }

@@ -42,7 +42,7 @@ public final class Session implements ClientSession {
     private final Authentication authentication;
     private final long initialImageIndex;
     private final ConsumerState consumerState = new ConsumerState();
-    private final MetadataHistory metadataHistory = new MetadataHistory();
+    private final MetadataRequestState metadataRequestState = new MetadataRequestState();
 
     /** Requests that have started and are not answered. All of them precede {@code waitingExchanges}. */
     private final ArrayDeque<Exchange> startedExchanges = new ArrayDeque<>(5);
@@ -186,8 +186,8 @@ public final class Session implements ClientSession {
         return diskReads;
     }
 
-    public MetadataHistory getMetadataHistory() {
-        return metadataHistory;
+    public MetadataRequestState getMetadataRequestState() {
+        return metadataRequestState;
     }
 
     public ConsumerState getConsumerState() {
@@ -279,19 +279,13 @@ public final class Session implements ClientSession {
     void addExchange(Exchange exchange) {
         boolean firstRequest = !requestReceived && !closed;
         requestReceived = true;
-        if (firstRequest && exchange.isVersionProbe()) {
-            closeForBadRequest("kafka-python probes for a broker without ApiVersions");
+        if (firstRequest && registry.getProbeFilter().isProbe(exchange)) {
+            closeForBadRequest("its first request looks like kafka-python's probe for a broker without ApiVersions");
             return;
         }
-        if (firstRequest && exchange.hasApiKey(ApiKeys.API_VERSIONS) && registry.isAwaitingRegistration()) {
-            // kafka-python takes a disconnect for a broker without ApiVersions.
-            recordArrival(exchange);
-            startedExchanges.addLast(exchange);
-            exchange.startHandler();
-            sendCompletedResponses();
-            return;
-        }
+
         if (closed || !registry.isAcceptingRequests()) {
+            registry.getProbeFilter().recordUnansweredRequest(exchange);
             explainUnavailability(exchange);
             closeConnection();
             return;

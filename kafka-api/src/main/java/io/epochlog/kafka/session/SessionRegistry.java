@@ -28,6 +28,7 @@ public final class SessionRegistry {
 
     private final ArrayDeque<Exchange> idleExchanges = new ArrayDeque<>();
     private final ResponseQueue responseQueue;
+    private final VersionProbeFilter probeFilter;
     private long lastConnectionId;
 
     private boolean producersPaused;
@@ -41,6 +42,7 @@ public final class SessionRegistry {
         responses = context.budget().responses();
         NodeRuntime runtime = context.runtime();
         responseQueue = new ResponseQueue(runtime.loop());
+        probeFilter = new VersionProbeFilter(runtime.loop());
         Metrics metrics = runtime.metrics();
         metrics.registerGauge(
                 "kafka_response_queue_length", "Connections that wait to be sent a response", responseQueue::getLength);
@@ -56,6 +58,7 @@ public final class SessionRegistry {
         runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, () -> {
             closeSessionsIfUnavailable();
             closeStalledReaders();
+            probeFilter.recordProgress();
         });
     }
 
@@ -64,8 +67,8 @@ public final class SessionRegistry {
         return !isolated && replicas.isServing();
     }
 
-    boolean isAwaitingRegistration() {
-        return !replicas.isServing();
+    VersionProbeFilter getProbeFilter() {
+        return probeFilter;
     }
 
     public List<Session> listSessions() {

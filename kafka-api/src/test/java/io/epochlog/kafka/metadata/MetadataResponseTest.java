@@ -62,7 +62,7 @@ class MetadataResponseTest {
     }
 
     @Test
-    void keepsFailedBrokerBrieflyOnlyForLibrdkafkaClientsThatUseTopics() {
+    void keepsFailedBrokerBrieflyOnlyForLibrdkafkaConsumers() {
         cluster.createTopic("events", 1);
         TestClient consumer = connectClient("librdkafka");
         TestClient admin = connectClient("confluent-kafka-python");
@@ -72,6 +72,9 @@ class MetadataResponseTest {
         assertThat(countBrokers(consumer, "events")).isEqualTo(3);
         assertThat(countBrokers(consumer)).isEqualTo(3);
         assertThat(countBrokers(admin)).isEqualTo(2);
+        assertThat(admin.callApi(Requests.createMetadata("events"), MetadataResponseData.class)
+                        .brokers())
+                .hasSize(2);
         assertThat(countBrokers(connectClient("apache-kafka-java"), "events")).isEqualTo(2);
 
         cluster.simulation.runForMs(8_000);
@@ -130,7 +133,9 @@ class MetadataResponseTest {
     }
 
     private static int countBrokers(TestClient client, String... topicNames) {
-        return client.callApi(Requests.createMetadata(topicNames), MetadataResponseData.class)
+        return client.callApi(
+                        Requests.createMetadata(topicNames).setAllowAutoTopicCreation(false),
+                        MetadataResponseData.class)
                 .brokers()
                 .size();
     }

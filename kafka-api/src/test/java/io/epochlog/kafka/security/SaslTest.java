@@ -15,6 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
+import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -142,6 +147,51 @@ class SaslTest {
     }
 
     @Test
+    void refusesToDeleteLastCredentialOfBootstrapUser() {
+        putUser("admin", SecuritySettings.createVerifiers("stored"));
+        List<ScramCredentialDeletion> deletions = Stream.of(ScramMechanism.values())
+                .map(mechanism -> new ScramCredentialDeletion().setName("admin").setMechanism(mechanism.type()))
+                .toList();
+
+        assertThat(alterUser("stored", new AlterUserScramCredentialsRequestData().setDeletions(deletions)))
+                .isEqualTo(Errors.INVALID_REQUEST);
+        assertThat(alterUser(
+                        "stored", new AlterUserScramCredentialsRequestData().setDeletions(deletions.subList(0, 1))))
+                .isEqualTo(Errors.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyReplacingACredentialRemovesThoseOfOtherMechanisms(boolean replacing) {
+        Map<String, ScramVerifier> verifiers = SecuritySettings.createVerifiers("old");
+        putUser("alice", replacing ? verifiers : Map.of(SCRAM, verifiers.get(SCRAM)));
+
+        assertThat(alterUser(
+                        PASSWORD,
+                        new AlterUserScramCredentialsRequestData()
+                                .setUpsertions(List.of(new ScramCredentialUpsertion()
+                                        .setName("alice")
+                                        .setMechanism(ScramMechanism.SCRAM_SHA_512.type())
+                                        .setIterations(4096)
+                                        .setSalt(new byte[8])
+                                        .setSaltedPassword(new byte[64])))))
+                .isEqualTo(Errors.NONE);
+
+        assertThat(cluster.controller.requests.toString())
+                .contains("removedMechanisms=" + (replacing ? List.of(SCRAM) : List.of()));
+    }
+
+    @Test
+    void stopsReadingAtTwoUnansweredRequestsBeforeAuthentication() {
+        TestClient client = beginDialog("PLAIN", 1);
+        client.sendRequest(new SaslAuthenticateRequestData());
+        client.sendRequest(new ApiVersionsRequestData());
+        cluster.simulation.runForMs(10);
+
+        assertThat(client.readingPaused).isTrue();
+    }
+
+    @Test
     void refusesDisabledMechanismAndTokenWithoutHandshake() {
         SaslHandshakeResponseData response = cluster.connectClient(1)
                 .callApi(new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"), SaslHandshakeResponseData.class);
@@ -161,6 +211,15 @@ class SaslTest {
         proof.proof(formatter.clientProof(
                 formatter.saltedPassword(PASSWORD, challenge.salt(), challenge.iterations()), first, challenge, proof));
         return proof;
+    }
+
+    private Errors alterUser(String adminPassword, AlterUserScramCredentialsRequestData request) {
+        TestClient admin = beginDialog("PLAIN", 1);
+        sendToken(admin, ScramFormatter.toBytes("\0admin\0" + adminPassword));
+        return Errors.forCode(admin.callApi(request, AlterUserScramCredentialsResponseData.class)
+                .results()
+                .getFirst()
+                .errorCode());
     }
 
     private Errors authenticatePlain(String token) {

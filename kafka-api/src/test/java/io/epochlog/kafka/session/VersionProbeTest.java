@@ -2,11 +2,14 @@ package io.epochlog.kafka.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.wire.EncodedRequest;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -25,6 +28,21 @@ class VersionProbeTest {
                 .isTrue();
         assertThat(isProbeRefused(negotiated, apiKey, "kafka-python-2.0.2")).isFalse();
         assertThat(isProbeRefused(cluster.connectClient(1), apiKey, "monitor")).isFalse();
+    }
+
+    @Test
+    void refusesProbesOfAnyClientIdShortlyAfterAPause() {
+        cluster.simulation.getNode(1).pause();
+        cluster.simulation.runForMs(1_500);
+        cluster.simulation.getNode(1).resume();
+        cluster.simulation.runForMs(500);
+        cluster.connectClient(1).callApi(Requests.createMetadata(), MetadataResponseData.class);
+        assertThat(isProbeRefused(cluster.connectClient(1), ApiKeys.METADATA, "billing"))
+                .isTrue();
+
+        cluster.simulation.runForMs(3_000);
+        assertThat(isProbeRefused(cluster.connectClient(1), ApiKeys.METADATA, "billing"))
+                .isFalse();
     }
 
     private boolean isProbeRefused(TestClient client, ApiKeys apiKey, String clientId) {

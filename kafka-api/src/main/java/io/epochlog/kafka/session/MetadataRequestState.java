@@ -1,11 +1,11 @@
 package io.epochlog.kafka.session;
 
 /** What one connection's Metadata requests need to know of its earlier ones. Confined to the state thread. */
-public final class MetadataHistory {
+public final class MetadataRequestState {
     private static final long NO_BACKLOG = Long.MAX_VALUE;
 
     private int listedBrokerCount = Integer.MAX_VALUE;
-    private boolean topicNamed;
+    private boolean consumer;
     private long backlogStartMs = NO_BACKLOG;
 
     /** Returns the number of brokers in the last response, or {@link Integer#MAX_VALUE} before the first. */
@@ -17,12 +17,13 @@ public final class MetadataHistory {
         listedBrokerCount = count;
     }
 
-    public boolean hasNamedTopic() {
-        return topicNamed;
+    /** Returns whether a request has named topics without allowing their creation, as a librdkafka consumer's does. */
+    public boolean hasConsumerRequest() {
+        return consumer;
     }
 
-    public void recordNamedTopic() {
-        topicNamed = true;
+    public void recordConsumerRequest() {
+        consumer = true;
     }
 
     /** Called for each response. Returns for how long every response has had a backlog of requests behind it. */
