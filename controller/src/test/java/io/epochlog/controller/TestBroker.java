@@ -43,6 +43,9 @@ final class TestBroker implements BrokerDiskStatus {
     long metadataIndex;
     long walStallMs;
     boolean diskFull;
+    /** Whether connections to the peer port are refused although the process runs, as by a firewall. */
+    boolean refusesConnections;
+
     List<PartitionId> damagedPartitions = List.of();
     boolean startsEpochs = true;
     boolean changesIsr = true;
@@ -58,7 +61,8 @@ final class TestBroker implements BrokerDiskStatus {
 
     void startProcess() {
         NodeRuntime runtime = AliasedNetwork.startRuntime(node);
-        Endpoint endpoint = new Endpoint("localhost", node.getNodeId());
+        Endpoint endpoint = new Endpoint(
+                "localhost", node.getNodeId() + (refusesConnections ? AliasedNetwork.DUPLICATE_OFFSET : 0));
         client = new ControllerClient(
                 runtime,
                 cluster.voters,

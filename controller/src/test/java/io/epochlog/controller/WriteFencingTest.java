@@ -9,6 +9,8 @@ import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A deletion or forced election does not succeed while the recorded ISR of brokers 1 to 3 can acknowledge writes. */
 class WriteFencingTest {
@@ -65,6 +67,19 @@ class WriteFencingTest {
         cluster.failOverController();
         cluster.runForMs(500);
         assertThat(cluster.getError(election)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void refusesDeletionIfFirewallRejectsConnectionsToRunningMember() {
+        cluster.getBroker(8).refusesConnections = true;
+        cluster.startBrokers(8, 9);
+        PartitionId rejectedId = cluster.createPartition(1, 2, 8);
+        isolateBrokers(1, 2, 8);
+        cluster.runForMs(5_000);
+
+        assertThat(cluster.getError(new ControllerRequest.DeleteTopic(rejectedId.topicId())))
+                .isEqualTo(ControllerError.TIMED_OUT);
     }
 
     private void isolateBrokers(int... brokerIds) {

@@ -149,13 +149,17 @@ final class RestoreOperator {
         }
     }
 
-    /** A forced election can leave a majority of one broker, which may then lose its disk. The command refuses a wrong guess. */
+    /** A forced election can leave a majority of one broker, which may then lose its disk. No intact broker is named as lost. */
     private void startAttempt() {
         recoveringId = cluster.getControllerIds()
                 .get(random.nextInt(cluster.getControllerIds().size()));
+        int brokerId = pickBrokerId();
         attempt = cluster.startRecovery(
                 recoveringId,
-                isConfirmationOverdue() && random.nextBoolean() ? Set.of(pickBrokerId()) : Set.of(),
+                isConfirmationOverdue()
+                                && simulation.getNode(brokerId).getDisk().hasLostSyncedData()
+                        ? Set.of(brokerId)
+                        : Set.of(),
                 QUERY_TIMEOUT_MS);
     }
 

@@ -1,0 +1,20 @@
+# A delayed admin request undid a later one
+
+**Found by** an independent tester (a model); row D10.
+
+**Symptom.** A timed-out `retention.ms=1000` overrode a later `-1`, and a timed-out deletion removed the recreated topic.
+
+**Cause.** A broker checked only once whether the client had disconnected. A retransmitted request arrives before its FIN, librdkafka keeps
+the connection open, and requests also waited for the controller.
+
+**Fix.** Each request carries its connection and the metadata index at which that was accepted. The controller refuses a conflict with a
+change that another connection made since. Requests of closed connections are not sent.
+
+**Test.** `ChangeOrderTest`, `DelayedAdminRequestTest`.
+
+**Cost.** A fresh request on an old connection looks the same, and gets one `NOT_CONTROLLER`. A request with several changes takes one more
+round trip. Feature version 3 replicates the changes.
+
+**Attempts and remainder.** Waiting for a FIN does not help with librdkafka. A connection's last response proves nothing about a pipelined
+request. Not covered: a late request that conflicts with no change (such as DeleteRecords to the high watermark), a setting sent before its
+topic first existed, and the requests that group coordinators execute.
