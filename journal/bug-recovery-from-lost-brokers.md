@@ -9,10 +9,10 @@ controllers made the intact brokers stop as foreign.
 
 **Fix.** `cluster recover` refuses if two members are silent. A new cluster needs three brokers.
 
-**Test.** `RecoveryScenarioTest.brokersThatWereDeclaredLostCannotRecoverAlone` and `emptiedBrokersFormNoClusterWhileAnIntactBrokerIsDown`.
+**Test.** `RecoveryScenarioTest.brokersThatWereDeclaredLostCannotRecoverAlone` and `ClusterCreationTest.twoEmptiedBrokersFormNoCluster`.
 The simulator now also loses the controllers after members were removed.
 
 **Cost.** The first two brokers of a new cluster are not ready until the third starts.
 
 **Attempts and remainder.** Three empty brokers on empty controllers are exactly a new installation, so no rule can refuse them.
-`threeEmptiedBrokersFormNoClusterWhileTheIntactOnesAreDown` is expected to fail. The intact disks stay unchanged.
+`ClusterCreationTest.threeEmptiedBrokersFormNoCluster` is expected to fail. The intact disks stay unchanged.

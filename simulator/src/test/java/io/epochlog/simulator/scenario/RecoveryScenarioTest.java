@@ -31,8 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Scenarios of R16 on a whole cluster. */
 final class RecoveryScenarioTest {
@@ -548,30 +546,6 @@ final class RecoveryScenarioTest {
         recoverCluster();
         scenario.waitUntil(scenario.cluster::isHealthy);
         assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
-    }
-
-    @Test
-    void emptiedBrokersFormNoClusterWhileAnIntactBrokerIsDown() {
-        killNodes(scenario.cluster.listNodeIds());
-        scenario.cluster.restoreControllers(Map.of());
-        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).getDisk().wipe());
-        startNodes(List.of(A, B, 100, 101, 102));
-
-        assertInactive("wait for the first 3 brokers");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void threeEmptiedBrokersFormNoClusterWhileTheIntactOnesAreDown() {
-        scenario = new ClusterScenario(5, List.of(List.of(A, D, 4)));
-        killNodes(scenario.cluster.listNodeIds());
-        scenario.cluster.restoreControllers(Map.of());
-        List.of(A, B, C)
-                .forEach(brokerId -> scenario.getNode(brokerId).getDisk().wipe());
-        startNodes(List.of(A, B, C, 100, 101, 102));
-        scenario.runForMs(5_000);
-
-        assertThat(scenario.cluster.findActiveControllerId()).isEqualTo(-1);
     }
 
     @Test
