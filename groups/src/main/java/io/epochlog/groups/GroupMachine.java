@@ -120,7 +120,7 @@ final class GroupMachine {
                     heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
                     regexes.observeRecord(record);
                     if (record.value() == null && record.key() instanceof ConsumerGroupMemberMetadataKey key) {
-                        acknowledgements.removeMember(key.memberId());
+                        handleConsumerMemberRemoval(key.memberId());
                     }
                 }
                 shard.getWriter().addRecords(result.records());
@@ -277,5 +277,13 @@ final class GroupMachine {
     /** The offset of a record matters only to transactional commits. */
     private void replayRecord(CoordinatorRecord record) {
         stateMachine.replay(0, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
+    }
+
+    private void handleConsumerMemberRemoval(String memberId) {
+        acknowledgements.removeMember(memberId);
+        if (findGroup() instanceof ClassicGroup) {
+            // Kafka's migration leaves them running, so they would expel the member after the next migration.
+            KafkaInternals.cancelTimers(manager, groupId, memberId);
+        }
     }
 }

@@ -2,7 +2,6 @@ package io.epochlog.groups;
 
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.util.Map;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -19,7 +18,10 @@ final class KafkaInternals {
             findField(GroupCoordinatorShard.class, "groupMetadataManager", GroupMetadataManager.class);
     private static final VarHandle ASSIGNOR_VOTES =
             findField(ConsumerGroup.class, "serverAssignors", TimelineHashMap.class);
-    private static final RebalanceStarter REBALANCE_STARTER = findRebalanceStarter();
+    private static final RebalanceStarter REBALANCE_STARTER =
+            findManagerMethod(RebalanceStarter.class, "prepareRebalance", ClassicGroup.class, String.class);
+    private static final TimerCanceller TIMER_CANCELLER =
+            findManagerMethod(TimerCanceller.class, "cancelTimers", String.class, String.class);
 
     /** The signature of {@code GroupMetadataManager.prepareRebalance}. {@link MethodHandleProxies} requires a public interface. */
     public interface RebalanceStarter {
@@ -27,7 +29,17 @@ final class KafkaInternals {
                 GroupMetadataManager manager, ClassicGroup group, String reason);
     }
 
+    /** The signature of {@code GroupMetadataManager.cancelTimers}. */
+    public interface TimerCanceller {
+        void cancelTimers(GroupMetadataManager manager, String groupId, String memberId);
+    }
+
     private KafkaInternals() {}
+
+    /** Cancels the timers that a member has in a KIP-848 group. A classic group uses other keys. */
+    static void cancelTimers(GroupMetadataManager manager, String groupId, String memberId) {
+        TIMER_CANCELLER.cancelTimers(manager, groupId, memberId);
+    }
 
     static CoordinatorResult<Void, CoordinatorRecord> prepareRebalance(
             GroupMetadataManager manager, ClassicGroup group, String reason) {
@@ -52,17 +64,14 @@ final class KafkaInternals {
         }
     }
 
-    private static RebalanceStarter findRebalanceStarter() {
+    private static <T> T findManagerMethod(Class<T> signature, String name, Class<?>... parameterTypes) {
         try {
             return MethodHandleProxies.asInterfaceInstance(
-                    RebalanceStarter.class,
+                    signature,
                     MethodHandles.privateLookupIn(GroupMetadataManager.class, MethodHandles.lookup())
-                            .findVirtual(
-                                    GroupMetadataManager.class,
-                                    "prepareRebalance",
-                                    MethodType.methodType(CoordinatorResult.class, ClassicGroup.class, String.class)));
+                            .unreflect(GroupMetadataManager.class.getDeclaredMethod(name, parameterTypes)));
         } catch (ReflectiveOperationException exception) {
-            throw new LinkageError("GroupMetadataManager has no method=prepareRebalance", exception);
+            throw new LinkageError("GroupMetadataManager has no method=" + name, exception);
         }
     }
 }

@@ -39,6 +39,9 @@ final class RegexSubscriptions {
     private final Map<String, Subscriber> subscribersById = new HashMap<>();
     private final Set<String> changedMemberIds = new LinkedHashSet<>();
     private final Set<Subscription> changedSubscriptions = new LinkedHashSet<>();
+    /** Those with a loaded member that has not yet sent a heartbeat, so that its ACLs are unknown. */
+    private final Set<Subscription> incompleteSubscriptions = new LinkedHashSet<>();
+
     private long heapBytes;
 
     private record Subscriber(Subscription subscription, TopicFilter filter) {}
@@ -149,6 +152,10 @@ final class RegexSubscriptions {
             }
         }
         changedMemberIds.clear();
+        List<Subscription> completed =
+                incompleteSubscriptions.stream().filter(this::hasAllFilters).toList();
+        completed.forEach(incompleteSubscriptions::remove);
+        changedSubscriptions.addAll(completed);
         changedSubscriptions.forEach(this::updateResolution);
         changedSubscriptions.clear();
     }
@@ -191,6 +198,7 @@ final class RegexSubscriptions {
         String regex = subscription.pattern.pattern();
         if (subscription.memberCountsByFilter.isEmpty()) {
             subscriptionsByRegex.remove(regex);
+            incompleteSubscriptions.remove(subscription);
             subscription.setChargedBytes(0);
             thread.getRegexMatcher().cancelJob(subscription);
             return;
@@ -198,9 +206,14 @@ final class RegexSubscriptions {
         subscription.setChargedBytes((long) INSTRUCTION_BYTES * subscription.pattern.programSize()
                 + (long) SET_ENTRY_BYTES * (subscription.unmatchedNames.size() + subscription.matchingNames.size()));
         Optional<Set<String>> resolvedNames = findResolvedNames(regex);
-        // Until all names are matched, ACLs can only narrow the logged result.
-        Optional<Set<String>> candidates =
-                subscription.hasUnmatchedNames() ? resolvedNames : Optional.of(subscription.matchingNames);
+        boolean incomplete = resolvedNames.isPresent() && !hasAllFilters(subscription);
+        if (incomplete) {
+            incompleteSubscriptions.add(subscription);
+        }
+        // Until all names are matched and all filters are known, ACLs can only narrow the logged result.
+        Optional<Set<String>> candidates = incomplete || subscription.hasUnmatchedNames()
+                ? resolvedNames
+                : Optional.of(subscription.matchingNames);
         Optional<Set<String>> allowedNames = candidates.map(names -> names.stream()
                 .filter(name -> subscription.memberCountsByFilter.keySet().stream()
                         .allMatch(filter -> filter.isTopicAllowed(name)))
@@ -214,6 +227,14 @@ final class RegexSubscriptions {
             // KAFKA-21409: also for an empty first result, since the member's earlier partitions need a new owner.
             machine.incrementGroupEpoch(group);
         }
+    }
+
+    private boolean hasAllFilters(Subscription subscription) {
+        return !(machine.findGroup() instanceof ConsumerGroup group)
+                || subscription.memberCountsByFilter.values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum()
+                        >= group.numSubscribedMembers(subscription.pattern.pattern());
     }
 
     private Optional<Set<String>> findResolvedNames(String regex) {

@@ -117,6 +117,17 @@ class PartitionOwnershipTest {
         group.assertExactlyOneOwnerAfterConvergence();
     }
 
+    @Test
+    void keepsMemberWhoseRebalanceTimeoutStartedBeforeTwoMigrations() {
+        SimulatedConsumer busyConsumer = startClassicConsumer(null, CHARGES);
+        busyConsumer.processingDelayMs = () -> 20_000;
+        startKip848Consumer(null, CHARGES).stopProcess(true);
+        group.runForMs(22_000);
+        startKip848Consumer(null, CHARGES);
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
     private SimulatedConsumer startClassicConsumer(String instanceId, List<String> subscription) {
         return startConsumer(new SimulatedClassicConsumer(group, instanceId, subscription));
     }

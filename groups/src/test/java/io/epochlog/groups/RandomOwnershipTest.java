@@ -8,7 +8,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Under random restarts, subscription changes, migrations, lost messages and failovers, a partition never has two owners,
- * and each subscribed partition ends with one.
+ * and each subscribed partition ends with one. Kafka draws classic member IDs itself, so a seed may need several runs to
+ * reproduce a failure.
  */
 class RandomOwnershipTest {
     private static final int ROUND_COUNT = 3;

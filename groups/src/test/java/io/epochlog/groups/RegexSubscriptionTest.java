@@ -59,6 +59,22 @@ class RegexSubscriptionTest {
         group.awaitBalance(6, 2_000);
     }
 
+    @Test
+    void keepsRestrictionOfSilentMemberAfterFailoverUntilItExpires() {
+        fixture.filtersByMemberId.put("member-1", DENY_SECRET);
+        SimulatedGroup.Member unrestricted = group.addMember(request -> request.setSubscribedTopicRegex(".*"));
+        SimulatedGroup.Member restricted = group.addMember(request -> request.setSubscribedTopicRegex(".*"));
+        group.awaitBalance(2, 5_000);
+
+        restricted.crash();
+        fixture.failOver();
+        fixture.simulation.runForMs(10_000);
+        assertThat(unrestricted.partitions)
+                .extracting(SimulatedGroup.Partition::topicId)
+                .containsExactly(eventsId);
+        group.awaitBalance(6, 40_000);
+    }
+
     @ParameterizedTest
     @MethodSource("listCostlyRegexes")
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
