@@ -89,6 +89,13 @@ final class RetryState {
         return isCurrentConnection(batchConnectionId) && offset >= connectionStartOffset;
     }
 
+    /** After an append from {@code batchConnectionId}, whatever arrives on an earlier connection can be a delayed copy. */
+    void leaveOtherConnection(long batchConnectionId) {
+        if (!isCurrentConnection(batchConnectionId)) {
+            connectionId = PartitionLeader.NO_CONNECTION_ID;
+        }
+    }
+
     void setConnection(long batchConnectionId, long logEndOffset) {
         if (!isCurrentConnection(batchConnectionId)) {
             connectionId = batchConnectionId;

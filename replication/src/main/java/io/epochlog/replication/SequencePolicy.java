@@ -81,6 +81,9 @@ final class SequencePolicy {
             Status violation = leader.findLimitViolation(waiting.bytes());
             if (violation == null) {
                 recordArrival(waiting);
+                if (knownState != null) {
+                    knownState.leaveOtherConnection(waiting.connectionId());
+                }
                 return APPEND;
             }
             return waiting.getProducerId() == BatchHeader.NO_PRODUCER_ID
@@ -163,7 +166,9 @@ final class SequencePolicy {
         if (violation != null) {
             return failBatch(attempt, violation);
         }
-        if (!(check instanceof SequenceCheck.Next || check instanceof SequenceCheck.Gap)) {
+        // A batch that reuses some sequences and extends past them is classified as a gap.
+        if (!(check instanceof SequenceCheck.Next || check instanceof SequenceCheck.Gap)
+                || (attempt.waiting().match() instanceof BatchMatch.Absent(boolean sequenceReused) && sequenceReused)) {
             state.markSequenceReused();
         }
         state.setConnection(connectionId, leader.getLog().getLogEndOffset());
