@@ -40,7 +40,7 @@ public final class Session implements ClientSession {
     private final FrameDecoder decoder;
     private final ClientConnection connection;
     private final Authentication authentication;
-    private final long initialImageIndex;
+    private long initialImageIndex;
     private final ConsumerState consumerState = new ConsumerState();
     private final MetadataRequestState metadataRequestState = new MetadataRequestState();
 
@@ -162,6 +162,11 @@ public final class Session implements ClientSession {
     /** Returns an image index that was committed before the client sent any request on this connection. */
     public long getInitialImageIndex() {
         return initialImageIndex;
+    }
+
+    /** For a client that sends its next request only after it has received the response to the current one. */
+    void renewInitialImageIndex() {
+        initialImageIndex = context.getImage().getIndex();
     }
 
     public Authentication getAuthentication() {
