@@ -58,7 +58,7 @@ final class SequencePolicy {
 
     /** Returns whether {@link #decideBatch} would append the batch and note nothing: its producer had no recent error. */
     boolean isPlainAppend(ByteBuffer batch, SequenceCheck check) {
-        return check instanceof SequenceCheck.Next
+        return followsKnownBatches(check)
                 && !startsHigherEpoch(batch)
                 && findState(batch) == null
                 && leader.findLimitViolation(batch) == null;
@@ -70,7 +70,7 @@ final class SequencePolicy {
         if (match != null) {
             return decideByContent(beginAttempt(waiting), check, match);
         }
-        if (check instanceof SequenceCheck.Next && !startsHigherEpoch(waiting.bytes())) {
+        if (followsKnownBatches(check) && !startsHigherEpoch(waiting.bytes())) {
             if (knownState != null
                     && knownState.hasReusedSequence()
                     && !knownState.isCurrentConnection(waiting.connectionId())) {
@@ -114,6 +114,10 @@ final class SequencePolicy {
     /** Call when batches can be refused without reaching this policy, or final errors are replaced by retriable ones. */
     void clearRefusals() {
         statesByProducerId.values().forEach(RetryState::clearRefusals);
+    }
+
+    private static boolean followsKnownBatches(SequenceCheck check) {
+        return check instanceof SequenceCheck.Next(boolean entryMayBeLost) && !entryMayBeLost;
     }
 
     /** A client renumbers its unacknowledged batches from 0 in a new epoch, although they may be stored. */

@@ -168,6 +168,11 @@ final class BatchMatcher {
         ambiguous |= !originalPassed && (received.epoch() == 0 || maxTimestampMs >= minTimestampMs);
     }
 
+    /** Notes that the original can be below {@code endOffset} without being listed. */
+    void addLostBatches(long endOffset) {
+        ambiguous |= latest.baseOffset() < endOffset;
+    }
+
     /** Returns the batch to pass to {@link #addSuccessor}, if the received one may restart the sequences of its epoch. */
     @Nullable
     ProducerBatch findSuccessor() {

@@ -1,16 +1,35 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.TopicConfig;
+
 /**
  * Upper bounds of the record timestamps below a log's first segment. A renumbered record keeps its timestamp, so a batch
  * above a bound is no retry of those records.
  *
  * @param maxMs covers all of them
- * @param lostProducersMaxMs covers those whose producer entries were lost; {@link Long#MIN_VALUE} if none was
+ * @param lostProducersMaxMs covers those whose producer entries were lost
+ * @param lostProducersExpiryMs the wall clock time until which a batch counts as a possible retry of those; 0 without a loss
  */
-public record DroppedTimestamps(long maxMs, long lostProducersMaxMs) {
-    static final DroppedTimestamps NONE = new DroppedTimestamps(Long.MIN_VALUE, Long.MIN_VALUE);
+public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostProducersExpiryMs) {
+    static final DroppedTimestamps NONE = new DroppedTimestamps(Long.MIN_VALUE, Long.MIN_VALUE, 0);
+
+    /**
+     * Twelve times librdkafka's delivery timeout, the longest finite default. Without an end, no new producer could ever write
+     * old timestamps again.
+     */
+    private static final long LOST_PRODUCERS_TIMEOUT_MS = 3_600_000;
+
+    /** Returns the bounds that follow from the default limit on the timestamps of batches appended up to {@code appendTimeMs}. */
+    static DroppedTimestamps deriveFromAppendTime(long appendTimeMs) {
+        return NONE.addTimestamp(appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs());
+    }
 
     DroppedTimestamps addTimestamp(long timestampMs) {
-        return new DroppedTimestamps(Math.max(maxMs, timestampMs), lostProducersMaxMs);
+        return new DroppedTimestamps(Math.max(maxMs, timestampMs), lostProducersMaxMs, lostProducersExpiryMs);
+    }
+
+    /** A bound in the future would refuse every new producer, so it is at most {@code wallClockMs}. */
+    DroppedTimestamps markProducersLost(long wallClockMs) {
+        return new DroppedTimestamps(maxMs, Math.min(maxMs, wallClockMs), wallClockMs + LOST_PRODUCERS_TIMEOUT_MS);
     }
 }

@@ -69,11 +69,11 @@ record LocalRepairSource(StoreContext context, StoreJournal journal) implements 
                     }
                     journal.getRepairs().recordDamage(log, damage);
                     OffsetRange range = damage.getRange();
+                    SnapshotCopy lostCopy = journal.getRepairs().isPrefixUncorrectable(log)
+                            ? SnapshotCopy.UNCORRECTABLE
+                            : SnapshotCopy.LOST;
                     // Batches from the log start on can still be repaired.
-                    callback.accept(
-                            range == null || range.endOffset() <= offset
-                                    ? SnapshotCopy.LOST
-                                    : SnapshotCopy.UNAVAILABLE);
+                    callback.accept(range == null || range.endOffset() <= offset ? lostCopy : SnapshotCopy.UNAVAILABLE);
                 });
     }
 

@@ -183,7 +183,7 @@ final class LogFlush {
             // Its runs become part of the start snapshot, which cannot be recomputed.
             dropRecentSnapshotIfDamaged();
         }
-        dropSegments(convertSnapshot(openStoredProducers().advanceSnapshot(offset, runWriter), IndexCursor.START));
+        dropSegments(convertSnapshot(openStoredProducers().advanceStartSnapshot(offset, runWriter), IndexCursor.START));
     }
 
     /** Drops the segments below the offset of {@code producers}, a segment boundary. */

@@ -33,6 +33,12 @@ public record LogSnapshot(
                 : new LogSnapshot(offset, history, EMPTY.producerState, run, droppedTimestamps);
     }
 
+    LogSnapshot markProducersLost(long wallClockMs) {
+        DroppedTimestamps timestamps =
+                droppedTimestamps != null ? droppedTimestamps : DroppedTimestamps.deriveFromAppendTime(wallClockMs);
+        return new LogSnapshot(offset, history, producerState, producerFile, timestamps.markProducersLost(wallClockMs));
+    }
+
     ProducerSnapshot toProducerSnapshot() {
         ProducerSnapshot producers = producerFile == null
                 ? ProducerSnapshot.createInMemory(offset, producerState)

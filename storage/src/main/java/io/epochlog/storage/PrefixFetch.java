@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 final class PrefixFetch {
     private static final Logger LOG = LoggerFactory.getLogger(PrefixFetch.class);
 
+    /** A repair tries to correct the snapshot, the next to fetch the batches below the log start, and a third follows if both failed. */
+    static final int ATTEMPTS_UNTIL_UNCORRECTABLE = 3;
+
     /** A replica that can correct its snapshot does so in its first repair, and the others then copy that one. */
     private static final int ATTEMPTS_BEFORE_OMISSION = 6;
 
@@ -27,6 +30,7 @@ final class PrefixFetch {
     private final long generation;
     private final List<Integer> lostBrokerIds = new ArrayList<>();
     private boolean lostLocally;
+    private boolean uncorrectableEverywhere = true;
 
     /** From a replica that has deleted more, as a former leader can have. */
     private @Nullable Offer laterOffer;
@@ -56,6 +60,7 @@ final class PrefixFetch {
     }
 
     private void handleCopy(@Nullable SnapshotCopy copy, RepairSource source) {
+        uncorrectableEverywhere &= copy != null && copy.uncorrectable();
         LogSnapshot snapshot = copy == null ? null : copy.snapshot();
         if (snapshot != null && matchesLog(snapshot)) {
             if (snapshot.offset() <= logStartOffset) {
@@ -94,7 +99,7 @@ final class PrefixFetch {
         } else if (laterOffer != null) {
             downloadSnapshot(laterOffer, this::rewindSnapshot, () -> callback.accept(null));
         } else if (lostLocally && context.peers().includesAllPeers(log.getPartitionId(), lostBrokerIds)) {
-            salvageLocalState(++damage.lostPrefixCount > ATTEMPTS_BEFORE_OMISSION);
+            salvageLocalState(++damage.lostPrefixCount > ATTEMPTS_BEFORE_OMISSION || uncorrectableEverywhere);
         } else {
             damage.lostPrefixCount = 0;
             callback.accept(null);
@@ -152,12 +157,16 @@ final class PrefixFetch {
                         snapshot -> {
                             if (omitsLostEntries) {
                                 LOG.error(
-                                        "Every replica of partition={} has lost producer state below offset={}. A producer whose last batch is below it counts as new.",
+                                        "Every replica of partition={} has lost producer state below offset={}. For an hour, batches that may repeat deleted ones fail.",
                                         log.getPartitionId(),
                                         snapshot.offset());
                                 context.store().metrics().producerStateLosses.increment();
                             }
-                            callback.accept(snapshot);
+                            callback.accept(
+                                    omitsLostEntries
+                                            ? snapshot.markProducersLost(
+                                                    context.store().loop().getWallClockMs())
+                                            : snapshot);
                         },
                         _ -> callback.accept(null));
     }

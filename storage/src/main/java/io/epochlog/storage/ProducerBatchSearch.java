@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class ProducerBatchSearch {
     private final PartitionId partitionId;
     private final TailCache cache;
     private final ReadExecutor reads;
+    private final @Nullable DroppedTimestamps producerLoss;
     private final ByteBuffer batch;
     private final long producerId;
     private final Consumer<BatchMatch> callback;
@@ -59,8 +61,15 @@ final class ProducerBatchSearch {
     private boolean exhausted;
     private boolean reachedDroppedSegments;
 
+    /** {@code producerLoss} is the result of {@link StoredLog#findProducerLoss}. */
     ProducerBatchSearch(
-            LogState log, TailCache cache, ReadExecutor reads, ByteBuffer batch, Consumer<BatchMatch> callback) {
+            LogState log,
+            TailCache cache,
+            ReadExecutor reads,
+            @Nullable DroppedTimestamps producerLoss,
+            ByteBuffer batch,
+            Consumer<BatchMatch> callback) {
+        this.producerLoss = producerLoss;
         this.log = log;
         this.cache = cache;
         this.reads = reads;
@@ -260,11 +269,25 @@ final class ProducerBatchSearch {
                 _ -> onSuccess.run());
     }
 
+    private boolean mayRepeatLostBatch() {
+        // An unknown producer with a nonzero sequence has written before, and in epoch 0 its retry can have new
+        // timestamps.
+        boolean mayHaveNewTimestamps = matcher == null
+                && BatchHeader.getProducerEpoch(batch, 0) == 0
+                && BatchHeader.getFirstSequence(batch, 0) != 0;
+        return producerLoss != null
+                && (mayHaveNewTimestamps
+                        || Objects.requireNonNull(minTimestampMs) <= producerLoss.lostProducersMaxMs());
+    }
+
     private void completeSearch() {
         BatchMatcher source = matcher;
         if (source == null) {
-            callback.accept(new BatchMatch.Absent(false));
+            callback.accept(mayRepeatLostBatch() ? new BatchMatch.Conflict(false) : new BatchMatch.Absent(false));
             return;
+        }
+        if (mayRepeatLostBatch()) {
+            source.addLostBatches(log.getStoredLog().start().offset());
         }
         if (reachedDroppedSegments) {
             source.addUnlistedBatches(findMaxTimestampMsBelow(log.getStoredLog(), 0));

@@ -43,6 +43,13 @@ final class ProducerTracker {
     }
 
     SequenceCheck checkSequence(long producerId, short epoch, int firstSequence, int recordCount) {
+        SequenceCheck result = checkAgainstEntry(producerId, epoch, firstSequence, recordCount);
+        return result instanceof SequenceCheck.Next && log.getStoredLog().findProducerLoss(context.loop()) != null
+                ? new SequenceCheck.Next(true)
+                : result;
+    }
+
+    private SequenceCheck checkAgainstEntry(long producerId, short epoch, int firstSequence, int recordCount) {
         long state = table.getState(producerId);
         if (state == ProducerTable.NO_BATCHES) {
             return ProducerEntry.checkFirstBatch(firstSequence);

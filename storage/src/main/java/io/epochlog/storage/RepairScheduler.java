@@ -96,6 +96,11 @@ final class RepairScheduler {
                 : null;
     }
 
+    boolean isPrefixUncorrectable(LogState log) {
+        LogDamage damage = damageByLog.get(log);
+        return damage != null && damage.lostPrefixCount >= PrefixFetch.ATTEMPTS_UNTIL_UNCORRECTABLE;
+    }
+
     List<ScrubState.DamageMarks> listMarks() {
         List<ScrubState.DamageMarks> marks = new ArrayList<>();
         damageByLog.forEach((log, damage) -> marks.add(

@@ -5,8 +5,16 @@ package io.epochlog.storage;
  * PartitionLog#matchBatch} shows that a batch is stored (P4).
  */
 public sealed interface SequenceCheck {
-    /** The next batch: it continues the sequence, or has sequence 0 in a new producer epoch. */
-    record Next() implements SequenceCheck {}
+    /**
+     * The next batch: it continues the sequence, or has sequence 0 in a new producer epoch.
+     *
+     * @param entryMayBeLost whether the log has lost producer entries, so that the batch can still be a retry
+     */
+    record Next(boolean entryMayBeLost) implements SequenceCheck {
+        public Next() {
+            this(false);
+        }
+    }
 
     /** The sequences of one of the producer's last five batches. */
     record Duplicate(long baseOffset) implements SequenceCheck {}

@@ -91,18 +91,19 @@ final class SnapshotCapture {
     }
 
     private LogSnapshot buildSnapshot(long offset, ProducerRun producers) {
+        return createSnapshotWithoutProducers(offset).withProducers(producers);
+    }
+
+    LogSnapshot createSnapshotWithoutProducers(long offset) {
         DroppedTimestamps timestamps = storedLog.computeTimestampsBelow(offset);
         for (int index = cachedBatches.findIndex(offset) - 1; index >= 0 && timestamps != null; index--) {
             timestamps = timestamps.addTimestamp(cachedBatches.getMaxTimestampMs(index));
         }
         return new LogSnapshot(
-                        offset,
-                        history.stream()
-                                .filter(entry -> entry.startOffset() < offset)
-                                .toList(),
-                        LogSnapshot.EMPTY.producerState(),
-                        null,
-                        timestamps)
-                .withProducers(producers);
+                offset,
+                history.stream().filter(entry -> entry.startOffset() < offset).toList(),
+                LogSnapshot.EMPTY.producerState(),
+                null,
+                timestamps);
     }
 }

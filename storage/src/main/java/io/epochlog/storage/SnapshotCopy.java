@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.codec.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,8 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshot null if the replica cannot create it now
  * @param lost whether the reason is that its own producer state is damaged, or that its log does not reach the offset
+ * @param uncorrectable whether it has also failed to correct that damage
  */
-public record SnapshotCopy(@Nullable LogSnapshot snapshot, boolean lost) {
+public record SnapshotCopy(
+        @Nullable LogSnapshot snapshot,
+        boolean lost,
+        @Since(3) boolean uncorrectable) {
     static final SnapshotCopy UNAVAILABLE = new SnapshotCopy(null, false);
     static final SnapshotCopy LOST = new SnapshotCopy(null, true);
+    static final SnapshotCopy UNCORRECTABLE = new SnapshotCopy(null, true, true);
+
+    public SnapshotCopy(@Nullable LogSnapshot snapshot, boolean lost) {
+        this(snapshot, lost, false);
+    }
 }

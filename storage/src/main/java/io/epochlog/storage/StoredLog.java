@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.segment.SegmentList;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +70,17 @@ public record StoredLog(
         return timestamps == null || maxTimestampMs == Long.MAX_VALUE ? null : timestamps.addTimestamp(maxTimestampMs);
     }
 
+    /** Returns the bounds if lost producer entries can still have retries. */
+    @Nullable
+    DroppedTimestamps findProducerLoss(EventLoop loop) {
+        DroppedTimestamps timestamps = startProducers.droppedTimestamps();
+        return timestamps != null
+                        && timestamps.lostProducersExpiryMs() > 0
+                        && loop.getWallClockMs() < timestamps.lostProducersExpiryMs()
+                ? timestamps
+                : null;
+    }
+
     /** Feature versions below 3 store no bounds, so the limit that Produce applies to timestamps replaces them. */
     private @Nullable DroppedTimestamps deriveDroppedTimestamps() {
         if (start.offset() == 0) {
@@ -79,10 +90,7 @@ public record StoredLog(
         RetentionMark mark = start.appendTimeMs() > 0 || segments.isEmpty()
                 ? start
                 : segments.getFirst().marks().getFirst();
-        return mark.appendTimeMs() > 0
-                ? DroppedTimestamps.NONE.addTimestamp(
-                        mark.appendTimeMs() + TopicConfig.DEFAULTS.getMaxTimestampAheadMs())
-                : null;
+        return mark.appendTimeMs() > 0 ? DroppedTimestamps.deriveFromAppendTime(mark.appendTimeMs()) : null;
     }
 
     /** Returns the segments that end after {@code offset}. */

@@ -106,7 +106,14 @@ final class WalPartitionLog implements PartitionLog {
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
         } else {
-            new ProducerBatchSearch(log, journal.getCache(), this::readFiles, batch, callback).continueSearch();
+            new ProducerBatchSearch(
+                            log,
+                            journal.getCache(),
+                            this::readFiles,
+                            log.getStoredLog().findProducerLoss(context.loop()),
+                            batch,
+                            callback)
+                    .continueSearch();
         }
     }
 
@@ -343,8 +350,6 @@ final class WalPartitionLog implements PartitionLog {
                 callback.accept(snapshot);
             }
         };
-        LogSnapshot withoutProducers =
-                new LogSnapshot(offset, log.getHistory().listEntriesBelow(offset), LogSnapshot.EMPTY.producerState());
         journal.getProducerFiles()
                 .writeInBackground(
                         partitionId,
@@ -355,7 +360,9 @@ final class WalPartitionLog implements PartitionLog {
                             if (damage == null) {
                                 callback.accept(null);
                             } else {
-                                onSuccess.accept(withoutProducers);
+                                context.metrics().producerStateLosses.increment();
+                                onSuccess.accept(capture.createSnapshotWithoutProducers(offset)
+                                        .markProducersLost(context.loop().getWallClockMs()));
                             }
                         });
     }

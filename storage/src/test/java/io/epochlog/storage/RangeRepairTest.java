@@ -371,7 +371,7 @@ class RangeRepairTest {
         replicas.unreachableIndexes.clear();
         first.simulation.runForMs(60_000);
         assertThat(replicas.stores).anyMatch(fixture -> fixture.getCount("producer_state_losses") > 0);
-        assertThat(first.checkSequence(first.getLog(), 7, 0, 0, 1)).isEqualTo(new SequenceCheck.Next());
+        assertThat(first.checkSequence(first.getLog(), 7, 0, 0, 1)).isEqualTo(new SequenceCheck.Next(true));
     }
 
     @Test
@@ -423,7 +423,7 @@ class RangeRepairTest {
         first.simulation.runForMs(15_000);
 
         assertThat(replicas.stores).anyMatch(fixture -> fixture.getCount("producer_state_losses") > 0);
-        assertThat(first.checkSequence(first.getLog(), 7, 0, 0, 1)).isEqualTo(new SequenceCheck.Next());
+        assertThat(first.checkSequence(first.getLog(), 7, 0, 0, 1)).isEqualTo(new SequenceCheck.Next(true));
     }
 
     /** No batch's CRC covers its leader epoch, so only the neighbors show that this chunk belongs to the log. */

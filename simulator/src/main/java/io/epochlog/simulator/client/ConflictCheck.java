@@ -84,6 +84,14 @@ final class ConflictCheck {
         return false;
     }
 
+    /** Returns whether the log retains a batch that was committed when {@code batch} was first sent. */
+    boolean hasRetainedPredecessor(SentBatch batch) {
+        long limitOffset = minOffsetsByRecordId.getOrDefault(batch.recordIds().getFirst(), 0L);
+        return sentBatches.stream()
+                .mapToLong(other -> committed.findOffset(other.recordIds().getFirst()))
+                .anyMatch(offset -> offset >= committed.getHighestLogStartOffset() && offset < limitOffset);
+    }
+
     /** Lists the latest batches with their committed offsets, for the report of a violation. */
     String describeBatches() {
         return "logStartOffset=" + committed.getHighestLogStartOffset()

@@ -1,0 +1,174 @@
+package io.epochlog.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** The evidence that a log keeps of deleted batches, through restarts, transfers and the loss of its producer snapshots. */
+class DeletedBatchMatchTest {
+    private static final long TIMESTAMP_MS = 777;
+    private static final BatchMatch ABSENT = new BatchMatch.Absent(false);
+    private static final BatchMatch REUSED = new BatchMatch.Absent(true);
+    private static final BatchMatch CONFLICT = new BatchMatch.Conflict(false);
+
+    private final ReplicatedStores replicas = new ReplicatedStores(1, 3, StorageSettings.TINY);
+    private final StoreFixture first = replicas.getStore(0);
+
+    @BeforeEach
+    void appendOriginal() {
+        replicas.stores.forEach(fixture -> fixture.getLog().startEpoch(0));
+        commitBatch(createBatch(0, 0, TIMESTAMP_MS, "a"));
+    }
+
+    @Test
+    void digestAndTimestampBoundSurviveTransferAndRestart() {
+        first.getLog().advanceLogStart(1);
+        replicas.evictCaches();
+        LogSnapshot snapshot = first.awaitResult(first.getLog()::createSnapshot);
+        StoreFixture second = replicas.getStore(1);
+        second.<Boolean>awaitResult(
+                callback -> second.getLog().installSnapshot(snapshot, false, () -> callback.accept(true)));
+        second.awaitDurable();
+        replicas.restartAll();
+        replicas.evictCaches();
+
+        for (StoreFixture fixture : replicas.stores.subList(0, 2)) {
+            assertThat(fixture.listFiles(".segment")).isEmpty();
+            assertThat(matchBatch(fixture, createBatch(0, 0, TIMESTAMP_MS + 1, "a")))
+                    .isEqualTo(new BatchMatch.Stored(0, 1));
+            assertThat(matchBatch(fixture, createBatch(0, 0, TIMESTAMP_MS, "b")))
+                    .isEqualTo(REUSED);
+            assertThat(matchBatch(fixture, createBatch(0, 1, TIMESTAMP_MS, "a")))
+                    .isEqualTo(CONFLICT);
+            assertThat(matchBatch(fixture, createBatch(0, 1, TIMESTAMP_MS + 1, "a")))
+                    .isEqualTo(ABSENT);
+        }
+    }
+
+    @Test
+    void possibleRetryConflictsForAnHourAfterEverySnapshotIsLost() throws IOException {
+        loseSnapshots();
+        replicas.restartAll();
+
+        for (StoreFixture fixture : replicas.stores) {
+            assertThat(fixture.checkSequence(fixture.getLog(), 0, 0, 0, 1)).isEqualTo(new SequenceCheck.Next(true));
+            assertThat(matchBatch(fixture, createBatch(0, 0, TIMESTAMP_MS, "a")))
+                    .isEqualTo(CONFLICT);
+            assertThat(matchBatch(fixture, createBatch(1, 0, TIMESTAMP_MS + 1, "a")))
+                    .isEqualTo(ABSENT);
+        }
+        first.node.shiftWallClock(3_600_000);
+        assertThat(matchBatch(first, createBatch(1, 0, TIMESTAMP_MS, "a"))).isEqualTo(ABSENT);
+    }
+
+    @Test
+    void logAnswersWithinThreeSecondsAfterEverySnapshotIsLost() throws IOException {
+        long startMs = first.simulation.getNowMs();
+        loseSnapshots();
+        assertThat(first.simulation.getNowMs() - startMs).isLessThan(3_000);
+    }
+
+    @Test
+    void snapshotBelowTheLogStartRecordsItsLostProducers() {
+        commitBatch(createBatch(1, 0, TIMESTAMP_MS, "b"));
+        deleteRecords();
+        first.listFiles(".producers").forEach(path -> first.disk.flipBit(path, 200));
+
+        LogSnapshot snapshot =
+                first.awaitResult(callback -> first.getLog().createSnapshotBelowStart(1, () -> false, callback));
+
+        assertThat(first.getCount("producer_state_losses")).isOne();
+        assertThat(snapshot.droppedTimestamps())
+                .extracting(DroppedTimestamps::lostProducersMaxMs)
+                .isEqualTo(TIMESTAMP_MS);
+    }
+
+    /** KafkaJS's retry of its first batch equals a new producer's first batch in everything that a broker can still see. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void firstBatchWithNewTimestampConflictsAfterEverySnapshotIsLost() throws IOException {
+        loseSnapshots();
+        assertThat(matchBatch(first, createBatch(0, 0, TIMESTAMP_MS + 1, "a"))).isEqualTo(CONFLICT);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void reusedSequenceIsRecognizedBeyondTheLimitOfDigests() {
+        for (int producerId = 1; producerId <= BatchDigestReader.MAX_BATCH_COUNT; producerId++) {
+            commitBatch(createBatch(producerId, 0, TIMESTAMP_MS, "a"));
+        }
+        deleteRecords();
+        for (int producerId = 0; producerId <= BatchDigestReader.MAX_BATCH_COUNT; producerId++) {
+            assertThat(matchBatch(first, createBatch(producerId, 0, TIMESTAMP_MS + 1, "b")))
+                    .isEqualTo(REUSED);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void newEpochContinuesWithTheTimestampOfDeletedRecords() {
+        deleteRecords();
+        assertThat(matchBatch(first, createBatch(0, 1, TIMESTAMP_MS, "b"))).isEqualTo(ABSENT);
+    }
+
+    /** Returns once every replica answers again. */
+    private void loseSnapshots() throws IOException {
+        deleteRecords();
+        for (StoreFixture fixture : replicas.stores) {
+            for (String path : fixture.listFiles(".producers")) {
+                fixture.disk.delete(path);
+            }
+            fixture.disk.syncDirectory(DataDirectory.LOGS);
+        }
+        replicas.restartAll();
+        for (StoreFixture fixture : replicas.stores) {
+            for (int attempt = 0;
+                    matchBatch(fixture, createBatch(0, 0, 0, "")) instanceof BatchMatch.Unreadable;
+                    attempt++) {
+                if (attempt == 1_000) {
+                    throw new IllegalStateException("the producer state is unreadable after attempt=" + attempt);
+                }
+                fixture.simulation.runForMs(50);
+            }
+        }
+    }
+
+    private void deleteRecords() {
+        replicas.stores.forEach(
+                fixture -> fixture.getLog().advanceLogStart(fixture.getLog().getLogEndOffset()));
+        replicas.evictCaches();
+    }
+
+    private void commitBatch(ByteBuffer batch) {
+        BatchHeader.assignPosition(batch, 0, first.getLog().getLogEndOffset(), 0);
+        for (StoreFixture fixture : replicas.stores) {
+            fixture.getLog().append(batch.duplicate(), TestBatches.APPEND_TIME_MS);
+            fixture.getLog().advanceHighWatermark(fixture.getLog().getLogEndOffset());
+            fixture.awaitDurable();
+        }
+    }
+
+    private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
+        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, callback));
+    }
+
+    private static ByteBuffer createBatch(long producerId, int producerEpoch, long timestampMs, String value) {
+        return MemoryRecords.withIdempotentRecords(
+                        Compression.NONE,
+                        producerId,
+                        (short) producerEpoch,
+                        0,
+                        new SimpleRecord(timestampMs, value.getBytes(UTF_8)))
+                .buffer()
+                .slice();
+    }
+}
