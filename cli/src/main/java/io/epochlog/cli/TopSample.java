@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -68,7 +69,10 @@ record TopSample(
     }
 
     private static List<Group> fetchGroups(Admin admin) throws ExecutionException, InterruptedException {
-        Collection<GroupListing> listings = admin.listGroups().valid().get();
+        // While an offsets partition has no leader, the client retries until the timeout.
+        Collection<GroupListing> listings = admin.listGroups(new ListGroupsOptions().timeoutMs(5_000))
+                .valid()
+                .get();
         if (listings.isEmpty()) {
             return List.of();
         }

@@ -212,6 +212,10 @@ final class Leader implements Role, PartitionLeader {
     @Override
     public void reportUnreadableLog() {
         long nowMs = context.clock().getActiveMs();
+        if (nowMs - REPAIR_TIMEOUT_MS > repairDeadlineMs) {
+            // The reports stopped before the deadline, so that damage was repaired.
+            repairDeadlineMs = Long.MAX_VALUE;
+        }
         repairDeadlineMs = Math.min(repairDeadlineMs, nowMs + REPAIR_TIMEOUT_MS);
         if (!ended && nowMs >= repairDeadlineMs) {
             repairDeadlineMs = Long.MAX_VALUE;
