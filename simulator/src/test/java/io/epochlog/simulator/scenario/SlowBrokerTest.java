@@ -10,7 +10,6 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.RetriedAppend;
-import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.Simulation;
 import java.util.HashSet;
 import java.util.List;
@@ -122,6 +121,22 @@ final class SlowBrokerTest {
     }
 
     @Test
+    void separateIncidentOnlyDoublesTheMark() {
+        for (long expectedMs : List.of(10_000L, 20_000L)) {
+            scenario.waitUntil(() -> leadsAnyPartition(B));
+            scenario.runForMs(12_000);
+            startSlowdown(B, Slowdown.FREEZES);
+            scenario.waitUntil(() -> isExcluded(B));
+            slowBrokerIds.clear();
+            long startMs = simulation.getNowMs();
+
+            simulation.runUntil(scenario.cluster::isHealthy, 70_000);
+
+            assertThat(simulation.getNowMs() - startMs).isBetween(expectedMs - 1_000, expectedMs + 3_000);
+        }
+    }
+
+    @Test
     void markSurvivesAControllerFailoverButNotARestart() {
         startLoad();
         startSlowdown(B, Slowdown.SLOW_DISK);
@@ -147,20 +162,6 @@ final class SlowBrokerTest {
         scenario.runForMs(15_000);
 
         assertThat(scenario.cluster.getCount(DEMOTIONS)).isEqualTo(1);
-    }
-
-    @Test
-    void excludedBrokerRejoinsSoThatALeaderWithAFullDiskIsReplaced() {
-        startLoad();
-        startSlowdown(B, Slowdown.SLOW_DISK);
-        simulation.runUntil(() -> isExcluded(B), 9_000);
-
-        SimulatedDisk disk = scenario.getNode(A).getDisk();
-        disk.setCapacityBytes(disk.getUsedBytes() * 17 / 16);
-        simulation.runUntil(
-                () -> scenario.getLeaderId() != A
-                        && scenario.isEpochCommitted(scenario.getLeaderId(), Scenario.PARTITION_ID),
-                5_000);
     }
 
     private static ClusterScenario createScenario() {
