@@ -14,4 +14,5 @@ Its clients asked no other broker.
 **Cost.** Without a controller quorum, a request to a broker that serves none of its partitions can take 1.5 s longer.
 
 **Attempts and remainder.** Closing them for good was rejected. With the quorum and one of three brokers down, both others are in
-this state, and `cluster health` could no longer name the cause.
+this state, and `cluster health` could no longer name the cause. The pauses alone failed `OutageTest`, because that command does not
+retry, so its requests are exempt.

@@ -10,7 +10,9 @@
 
 **Test.** `MedianClockTest`.
 
-**Cost.** Nothing expires by time on a broker that replicates only with brokers of its own host, in a cluster of several hosts.
+**Cost.** Nothing expires by time while every other host is down. A broker that replicates only within its host keeps one more
+connection, for a clock. The first version lacked that, and an independent tester (a model) showed that retention then stopped for good
+(`SharedHostRetentionTest`).
 
 **Attempts and remainder.** Still open: a broker that has heard no other host since its start stamps by its own clock. If that is
 behind and later corrected, those records expire early. Waiting for another host would stop all writes of a two-host cluster after

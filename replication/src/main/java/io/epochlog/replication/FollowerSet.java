@@ -7,20 +7,24 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The followers of one broker incarnation, in one session per leader. */
 final class FollowerSet {
+    private static final long CLOCK_PEER_TIMEOUT_MS = 2_000;
+
     private final ReplicationContext context;
     private final Map<BrokerIncarnation, FollowerSession> sessions = new LinkedHashMap<>();
     private List<Runnable> electionWaiters = new ArrayList<>();
+    /** R11: a broker whose session stays open without partitions, for the readings of its host's clock. */
+    private @Nullable BrokerIncarnation clockPeer;
 
     FollowerSet(ReplicationContext context) {
         this.context = context;
     }
 
     Follower addFollower(Replica replica, BrokerIncarnation leader, PartitionState state) {
-        return sessions.computeIfAbsent(leader, identity -> new FollowerSession(context, identity, sessions::size))
-                .addFollower(replica, state);
+        return getOrCreateSession(leader).addFollower(replica, state);
     }
 
     long countStoppedFollowers() {
@@ -55,9 +59,10 @@ final class FollowerSet {
 
     void handleTick() {
         reviewElectionWaiters();
+        selectClockPeer();
         for (Iterator<FollowerSession> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
             FollowerSession session = iterator.next();
-            if (session.getFollowers().isEmpty()) {
+            if (session.getFollowers().isEmpty() && !session.equals(sessions.get(clockPeer))) {
                 session.disconnect();
                 iterator.remove();
             } else {
@@ -69,6 +74,21 @@ final class FollowerSet {
     void close() {
         sessions.values().forEach(FollowerSession::disconnect);
         releaseElectionWaiters();
+    }
+
+    private FollowerSession getOrCreateSession(BrokerIncarnation leader) {
+        return sessions.computeIfAbsent(leader, identity -> new FollowerSession(context, identity, sessions::size));
+    }
+
+    private void selectClockPeer() {
+        List<BrokerIncarnation> candidates = context.medianClock().listMissingClocks();
+        if (!candidates.isEmpty()) {
+            clockPeer = candidates.get(
+                    Math.floorMod(context.clock().getActiveMs() / CLOCK_PEER_TIMEOUT_MS, candidates.size()));
+            getOrCreateSession(clockPeer);
+        } else if (clockPeer != null && !context.controller().getImage().isLive(clockPeer)) {
+            clockPeer = null;
+        }
     }
 
     private boolean isElectionExpected() {

@@ -297,7 +297,7 @@ final class InSyncSet {
     }
 
     /**
-     * Returns whether the fault is probably this leader's: it hears no member, and misses either two or all followers. With
+     * Returns whether the fault is probably this leader's: it misses most members and needs them, or misses all followers. With
      * one silent member and another follower that catches up, that member could do no better as the leader. Two members
      * that are heard but receive nothing count as missing, unless this broker's own disk is slow too.
      */
@@ -319,7 +319,8 @@ final class InSyncSet {
         // If the controller does not move the leadership in time, the ISR shrinks, so that the epoch commits and serves
         // reads.
         return reachedCount == 0
-                || (1 + reachedCount < minInSyncCount
+                || (missingMs.getCount() > reachedCount
+                        && 1 + reachedCount < minInSyncCount
                         && 1 + liveMembers.size() >= minInSyncCount
                         && missingMs.getMax()
                                 < HAND_OVER_TIMEOUT_FACTOR * context.settings().stallTimeoutMs());

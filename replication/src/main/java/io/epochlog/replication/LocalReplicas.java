@@ -22,6 +22,9 @@ public interface LocalReplicas {
      */
     boolean isIsolated();
 
+    /** R10: returns whether clients should ask another broker, because nobody confirms any leadership of this one. */
+    boolean shouldRedirectClients();
+
     /**
      * Runs {@code task} once the metadata names no leader whose connection to this broker has just closed, or after a
      * timeout. Usually there is none, and it runs inside the call.

@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
@@ -34,6 +35,7 @@ final class MedianClock {
     /** The last contact with a peer that can confirm this host's clock. */
     private long lastPeerContactMs = Long.MIN_VALUE / 2;
 
+    private long lastSameHostContactMs = Long.MIN_VALUE / 2;
     private boolean ready;
     private ClockOffset median;
 
@@ -61,6 +63,17 @@ final class MedianClock {
         return nowMs - lastPeerContactMs > SAMPLE_EXPIRY_MS
                 ? OptionalLong.empty()
                 : OptionalLong.of(nowMs + median.lowerMs() - ROUNDING_ERROR_MS);
+    }
+
+    /** Returns the live brokers of other hosts if this broker has lately heard only its own host, and otherwise none. */
+    List<BrokerIncarnation> listMissingClocks() {
+        if (lastSameHostContactMs - lastPeerContactMs <= SAMPLE_EXPIRY_MS) {
+            return List.of();
+        }
+        return imageSource.get().getBrokers().stream()
+                .filter(broker -> broker.live() && !broker.profile().machine().equals(getHostName(localBrokerId)))
+                .map(BrokerState::identity)
+                .toList();
     }
 
     /** Returns by how much this broker's clock is certainly ahead of the median, or if negative, behind it. */
@@ -104,6 +117,8 @@ final class MedianClock {
                 || imageSource.get().getBrokers().stream()
                         .allMatch(broker -> broker.profile().machine().equals(localHost))) {
             lastPeerContactMs = loop.getMonotonicMs();
+        } else {
+            lastSameHostContactMs = loop.getMonotonicMs();
         }
     }
 

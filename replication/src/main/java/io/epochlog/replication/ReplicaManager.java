@@ -156,15 +156,16 @@ public final class ReplicaManager implements LocalReplicas {
             // leads.
             return true;
         }
-        if (unconfirmed && (clock.getActiveMs() - lastConfirmedMs) % ISOLATION_PERIOD_MS < ISOLATION_DURATION_MS) {
-            // Either this broker is cut off and its clients must ask another, or the silent nodes are down and an
-            // operator must reach it. It cannot tell which, so it alternates.
-            return true;
-        }
         long lastContactMs = Math.max(
                 replicas.getLeaders().getLastContactMs(),
                 replicas.getFollowers().getLastContactMs());
         return clock.getActiveMs() - lastContactMs >= ReplicationSettings.CONFIRMATION_TIMEOUT_MS;
+    }
+
+    /** It alternates, because the silent nodes may be down instead, and then no other broker can answer either. */
+    @Override
+    public boolean shouldRedirectClients() {
+        return unconfirmed && (clock.getActiveMs() - lastConfirmedMs) % ISOLATION_PERIOD_MS < ISOLATION_DURATION_MS;
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.function.BooleanSupplier;
@@ -33,7 +34,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 final class OperatorClient implements OperatorTransport, AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
-    private static final String CLIENT_ID = "epochlog-cli";
+
     private static final long POLL_INTERVAL_MS = 50;
 
     private final Metrics metrics = new Metrics();
@@ -43,6 +44,9 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
 
     OperatorClient(Properties clientProperties, Duration timeout) {
         this.timeout = timeout;
+        // The SASL requests take their client ID from the settings.
+        Map<Object, Object> settings = new HashMap<>(clientProperties);
+        settings.put(AdminClientConfig.CLIENT_ID_CONFIG, OperatorProtocol.CLIENT_ID);
         LogContext logContext = new LogContext();
         selector = new Selector(
                 MAX_RESPONSE_BYTES,
@@ -52,7 +56,7 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
                 "operator",
                 Map.of(),
                 false,
-                ClientUtils.createChannelBuilder(new AdminClientConfig(clientProperties), Time.SYSTEM, logContext),
+                ClientUtils.createChannelBuilder(new AdminClientConfig(settings), Time.SYSTEM, logContext),
                 logContext);
     }
 
@@ -60,7 +64,7 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
     public OperatorResponse sendRequest(Endpoint broker, OperatorRequest request) {
         OperatorResponse response = exchangeFrames(
                 broker,
-                OperatorProtocol.encodeRequest(request, CLIENT_ID, ++correlationId),
+                OperatorProtocol.encodeRequest(request, OperatorProtocol.CLIENT_ID, ++correlationId),
                 payload -> OperatorProtocol.decodeResponse(payload, correlationId));
         if (response instanceof OperatorResponse.Unavailable(String reason)) {
             throw new CommandException("no controller is active: " + reason);
@@ -70,7 +74,8 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
 
     /** Sends a request of Kafka's protocol, for what the stock clients hide. */
     ApiMessage sendKafkaRequest(Endpoint broker, ApiMessage request, int version) {
-        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, CLIENT_ID, ++correlationId);
+        EncodedRequest encoded =
+                EncodedRequest.encodeRequest(request, version, OperatorProtocol.CLIENT_ID, ++correlationId);
         return exchangeFrames(broker, encoded.payload(), encoded.decoder()::decodeResponse);
     }
 

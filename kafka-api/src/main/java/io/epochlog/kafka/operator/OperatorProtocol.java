@@ -11,6 +11,8 @@ import org.apache.kafka.common.protocol.MessageUtil;
  * advertised: a version 1 request header or a version 0 response header, followed by the encoded record.
  */
 public final class OperatorProtocol {
+    public static final String CLIENT_ID = "epochlog-cli";
+
     public static final short API_KEY = 20_000;
     public static final short VERSION = 0;
     public static final short REQUEST_HEADER_VERSION = 1;

@@ -114,7 +114,7 @@ public final class Session implements ClientSession {
         return registered
                 && !closed
                 && waitingExchanges.isEmpty()
-                && registry.isAcceptingRequests()
+                && registry.isAcceptingRequests(clientId)
                 && decoder.tryHandleInPlace(this, frame);
     }
 
@@ -289,7 +289,7 @@ public final class Session implements ClientSession {
             return;
         }
 
-        if (closed || !registry.isAcceptingRequests()) {
+        if (closed || !registry.isAcceptingRequests(exchange.getClientId())) {
             registry.getProbeFilter().recordUnansweredRequest(exchange);
             explainUnavailability(exchange);
             closeConnection();

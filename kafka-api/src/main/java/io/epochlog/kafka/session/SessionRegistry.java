@@ -1,5 +1,6 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What all connections of a broker share: the response queue, the pool of exchanges and the memory limits. Confined to the state thread. */
 public final class SessionRegistry {
@@ -33,6 +35,7 @@ public final class SessionRegistry {
 
     private boolean producersPaused;
     private boolean isolated;
+    private boolean redirecting;
 
     public SessionRegistry(BrokerContext context, LocalReplicas replicas) {
         this.replicas = replicas;
@@ -62,9 +65,9 @@ public final class SessionRegistry {
         });
     }
 
-    /** R2 and R10: a broker that is unregistered or isolated answers nothing, so that clients turn to another. */
-    boolean isAcceptingRequests() {
-        return !isolated && replicas.isServing();
+    /** R2 and R10: a broker that is unregistered or isolated answers nothing, so that clients turn to another. One that only may be deposed still answers the operator. */
+    boolean isAcceptingRequests(@Nullable String clientId) {
+        return !isolated && replicas.isServing() && (!redirecting || OperatorProtocol.CLIENT_ID.equals(clientId));
     }
 
     VersionProbeFilter getProbeFilter() {
@@ -140,9 +143,13 @@ public final class SessionRegistry {
 
     private void closeSessionsIfUnavailable() {
         isolated = replicas.isIsolated();
-        if (!isAcceptingRequests()) {
-            unavailableCloses.add(sessions.size());
-            List.copyOf(sessions).forEach(Session::closeConnection);
+        redirecting = replicas.shouldRedirectClients();
+        if (!isAcceptingRequests(null)) {
+            List<Session> refusedSessions = sessions.stream()
+                    .filter(session -> !isAcceptingRequests(session.getClientId()))
+                    .toList();
+            unavailableCloses.add(refusedSessions.size());
+            refusedSessions.forEach(Session::closeConnection);
         }
     }
 

@@ -190,11 +190,25 @@ final class PartialFailureTest {
         ClusterScenario scenario = createScenarioWithMinInSync(ASSIGNMENT);
         scenario.commitRecords(A, 1);
         scenario.partitionNode(B, List.of(A, C));
-        scenario.runForMs(30_000);
+        for (int round = 0; round < 60; round++) {
+            scenario.runForMs(500);
+            assertThat(scenario.connectClient(scenario.getLeaderId()).listLatestOffset())
+                    .isEqualTo("offset=1");
+        }
 
         assertThat(scenario.listIsr()).containsExactly(A, C);
-        assertThat(scenario.connectClient(scenario.getLeaderId()).listLatestOffset())
-                .isEqualTo("offset=1");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void replicaThatReachesBothEndsOfACutLinkLeads() {
+        int leaderId = Scenario.runSetUp(() -> {
+            ClusterScenario scenario = createScenarioWithMinInSync(ASSIGNMENT);
+            scenario.partitionNode(A, List.of(B));
+            scenario.runForMs(P5_LIMIT_MS);
+            return scenario.getLeaderId();
+        });
+        assertThat(leaderId).isEqualTo(C);
     }
 
     @Test

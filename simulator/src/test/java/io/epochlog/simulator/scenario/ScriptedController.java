@@ -23,8 +23,10 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -39,6 +41,7 @@ final class ScriptedController {
     private final int partitionCount;
     private final List<Channel> channels = new ArrayList<>();
     private final Set<Integer> staleBrokerIds = new HashSet<>();
+    private final Map<Integer, String> machineNames = new HashMap<>();
     private final List<PartitionProposal> heldProposals = new ArrayList<>();
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean holdingProposals;
@@ -60,10 +63,24 @@ final class ScriptedController {
         BrokerIncarnation identity = new BrokerIncarnation(
                 runtime.nodeId(), previous == null ? 1 : previous.identity().incarnation() + 1);
         String host = "broker" + runtime.nodeId();
-        BrokerProfile profile = new BrokerProfile(new Endpoint(host, 9092), new Endpoint(host, 9093), "", host);
+        BrokerProfile profile = new BrokerProfile(
+                new Endpoint(host, 9092),
+                new Endpoint(host, 9093),
+                "",
+                machineNames.getOrDefault(runtime.nodeId(), host));
         commitRecords(List.of(new MetadataRecord.PutBroker(new BrokerState(identity, profile, true, false))));
         channels.add(new Channel(runtime.loop(), identity));
         return channels.getLast();
+    }
+
+    /** Takes effect with the broker's next registration. */
+    void setMachineName(int brokerId, String name) {
+        machineNames.put(brokerId, name);
+    }
+
+    void setTopicSettings(Map<String, String> settings) {
+        commitRecords(List.of(
+                new MetadataRecord.PutTopic(Scenario.TOPIC_ID, Scenario.TOPIC_NAME, new TopicConfig(settings))));
     }
 
     void markDead(int brokerId) {
