@@ -20,6 +20,8 @@ final class StartupVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(StartupVerifier.class);
     private static final int MAX_NEWEST_FILE_CHECK_COUNT = 16;
     private static final int MAX_FULL_CHECK_COUNT = 2;
+    private static final long ALL_CHECKS_TIMEOUT_MS = 500;
+    private static final long POLL_INTERVAL_MS = 10;
 
     private final StoreContext context;
     private final StoreJournal journal;
@@ -89,6 +91,29 @@ final class StartupVerifier {
             progress.callback = callback;
             startDueChecks();
         }
+    }
+
+    /**
+     * Runs {@code callback}, possibly inside the call, once no log's check is running, or after a timeout. A restarted rebuild
+     * thus continues its partly copied logs before it begins empty ones.
+     */
+    void awaitAllChecks(Runnable callback) {
+        if (progressByPartition.isEmpty()) {
+            callback.run();
+        } else {
+            pollChecks(context.loop().getMonotonicMs() + ALL_CHECKS_TIMEOUT_MS, callback);
+        }
+    }
+
+    private void pollChecks(long deadlineMs, Runnable callback) {
+        context.loop().scheduleMs(POLL_INTERVAL_MS, () -> {
+            if (newestFileChecks.runningCount + fullChecks.runningCount > 0
+                    && context.loop().getMonotonicMs() < deadlineMs) {
+                pollChecks(deadlineMs, callback);
+            } else {
+                callback.run();
+            }
+        });
     }
 
     private void renewMarker() {

@@ -198,6 +198,10 @@ public final class WalLogStore implements LogStore {
     @Override
     public void awaitVerifiedLog(PartitionId partitionId, boolean readsAllRecords, int sourceId, Runnable callback) {
         LogState log = Objects.requireNonNull(state.findLog(partitionId));
+        if (readsAllRecords && log.getLogEndOffset() == 0) {
+            verifier.awaitAllChecks(callback);
+            return;
+        }
         if (readsAllRecords) {
             verifier.requestFullCheck(log);
         }
