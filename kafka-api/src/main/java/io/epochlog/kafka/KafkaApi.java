@@ -26,8 +26,10 @@ import io.epochlog.kafka.security.UserHandler;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
+import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.kafka.session.MemoryBudget;
+import io.epochlog.kafka.session.RefreshLimiter;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.RequestLatencies;
 import io.epochlog.kafka.session.Session;
@@ -59,6 +61,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -156,12 +159,24 @@ public final class KafkaApi {
                 ApiKeys.OFFSET_FOR_LEADER_EPOCH,
                 StartMode.PIPELINED,
                 LookupParser::parseOffsetForLeaderEpoch,
-                lookups::handleOffsetForLeaderEpoch);
+                (exchange, request) -> {
+                    limitRefreshes(exchange);
+                    lookups.handleOffsetForLeaderEpoch(exchange, request);
+                });
         apis.registerHandler(
                 ApiKeys.INIT_PRODUCER_ID,
                 StartMode.PIPELINED,
                 InitProducerIdRequestData::new,
                 new InitProducerIdHandler(context)::handleRequest);
+    }
+
+    private void limitRefreshes(Exchange validation) {
+        if (validation.getSession().isLibrdkafkaClient()) {
+            RefreshLimiter limiter = validation.getSession().getConsumerState().getRefreshLimiter();
+            validation.addResponseEditor(response -> limiter.limitErrors(
+                    (OffsetForLeaderEpochResponseData) response,
+                    context.getLoop().getMonotonicMs()));
+        }
     }
 
     private void registerAdminApis() {

@@ -189,7 +189,10 @@ class SecurePortsTest {
             closeSockets();
         }
         checkRoundTrip("fragmented");
-        assertThat(FIXTURE.readMetric(broker.id(), "client_connections")).isLessThan(MAX_CONNECTIONS);
+        assertThat(isAnswered(
+                        connectTls(createContext(null, "ca.pem"), kafkaPort),
+                        new ApiVersionsRequest.Builder().build((short) 0)))
+                .isTrue();
     }
 
     @Test

@@ -29,7 +29,6 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +45,6 @@ public final class MetadataHandler {
     private static final Comparator<MetadataRequestTopic> TOPIC_ORDER = Comparator.comparing(
                     MetadataRequestTopic::topicId)
             .thenComparing(MetadataRequestTopic::name, Comparator.nullsFirst(Comparator.naturalOrder()));
-
-    /**
-     * After repeated leader changes librdkafka sends a request for each partition, all on one connection, and its lookups wait
-     * behind thousands. A connection that has this many waiting requests for {@link #MAX_BACKLOG_MS} is closed.
-     */
-    private static final int MIN_BACKLOG_REQUESTS = 16;
-
-    private static final long MAX_BACKLOG_MS = 1_000;
 
     private final BrokerContext context;
     private final BrokerListing brokerListing;
@@ -215,15 +206,7 @@ public final class MetadataHandler {
                 exchange.completeWithoutResponse();
                 return 0;
             }
-            Session session = exchange.getSession();
-            if (session.getMetadataRequestState()
-                            .updateBacklogMs(
-                                    session.countWaitingRequests(ApiKeys.METADATA) >= MIN_BACKLOG_REQUESTS,
-                                    context.getLoop().getMonotonicMs())
-                    > MAX_BACKLOG_MS) {
-                sendRefusal();
-                return 0;
-            }
+
             sendTopics();
             ResponseFrame response = exchange.getResponse();
             int sizeBytes = response == null ? 0 : response.getMaxSizeBytes();

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** What one connection's Fetch requests need to know of its earlier requests. Confined to the state thread. */
 public final class ConsumerState {
     private final DivergedPositions divergedPositions = new DivergedPositions();
+    private final RefreshLimiter refreshLimiter = new RefreshLimiter();
     private long positionLookupMs = Long.MIN_VALUE;
     private @Nullable FetchState fetchState;
 
@@ -29,6 +30,10 @@ public final class ConsumerState {
 
     public void setFetchState(FetchState state) {
         fetchState = state;
+    }
+
+    public RefreshLimiter getRefreshLimiter() {
+        return refreshLimiter;
     }
 
     public DivergedPositions getDivergedPositions() {

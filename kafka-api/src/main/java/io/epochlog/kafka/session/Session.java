@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -251,13 +250,6 @@ public final class Session implements ClientSession {
     public void resumeRequests() {
         suspended = false;
         startWaitingExchanges();
-    }
-
-    /** Returns the number of requests of {@code apiKey} that have arrived and not started. */
-    public long countWaitingRequests(ApiKeys apiKey) {
-        return waitingExchanges.stream()
-                .filter(exchange -> exchange.hasApiKey(apiKey))
-                .count();
     }
 
     public boolean canStart(StartMode startMode) {

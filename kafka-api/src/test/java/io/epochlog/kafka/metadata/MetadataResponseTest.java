@@ -6,6 +6,7 @@ import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import java.util.List;
 import java.util.UUID;
@@ -16,6 +17,8 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** Clients replace their cache with each Metadata response, so none may be incomplete. */
@@ -25,7 +28,10 @@ class MetadataResponseTest {
     @Test
     void closesConnectionsInsteadOfOmittingPartitionsUnderOverload() {
         cluster.createTopic("events", 2);
-        createManyTopics();
+        cluster.controller.commitRecords(IntStream.range(0, 2_000)
+                .<MetadataRecord>mapToObj(index ->
+                        new MetadataRecord.PutTopic(new UUID(9, index), "t".repeat(240) + index, TopicConfig.DEFAULTS))
+                .toList());
         List<TestClient> clients =
                 Stream.generate(() -> cluster.connectClient(1)).limit(250).toList();
         for (TestClient client : clients) {
@@ -104,26 +110,32 @@ class MetadataResponseTest {
     }
 
     @Test
-    void closesConnectionWithALastingBacklogOfMetadataRequests() {
-        createManyTopics();
-        TestClient client = cluster.connectClient(1);
-        client.responseListener = () -> client.sendRequest(new MetadataRequestData().setTopics(null));
-        client.transportCongested = true;
-        for (int count = 0; count < 60; count++) {
-            client.responseListener.run();
-        }
+    void failedValidationsCauseOneRefreshOfLibrdkafkaPerTopicAndInterval() {
+        Topic first = cluster.createTopic("first", 1);
+        Topic second = cluster.createTopic("second", 1);
+        cluster.moveLeader(first, 0, 2);
+        cluster.moveLeader(second, 0, 2);
+        TestClient librdkafka = connectClient("librdkafka");
+        TestClient javaClient = connectClient("apache-kafka-java");
 
-        cluster.simulation.runForMs(500);
-        assertThat(client.closed).isFalse();
-        cluster.simulation.runForMs(1_000);
-        assertThat(client.closed).isTrue();
+        for (int round = 0; round < 2; round++) {
+            assertThat(Stream.of(first, first, second).map(topic -> validatePosition(librdkafka, topic)))
+                    .containsExactly(
+                            Errors.NOT_LEADER_OR_FOLLOWER, Errors.REQUEST_TIMED_OUT, Errors.NOT_LEADER_OR_FOLLOWER);
+            assertThat(Stream.of(first, first).map(topic -> validatePosition(javaClient, topic)))
+                    .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+            cluster.simulation.runForMs(500);
+        }
     }
 
-    private void createManyTopics() {
-        cluster.controller.commitRecords(IntStream.range(0, 2_000)
-                .<MetadataRecord>mapToObj(index ->
-                        new MetadataRecord.PutTopic(new UUID(9, index), "t".repeat(240) + index, TopicConfig.DEFAULTS))
-                .toList());
+    private static Errors validatePosition(TestClient client, Topic topic) {
+        return Errors.forCode(
+                client.callApi(Requests.createEpochLookup(topic, 0, -1), OffsetForLeaderEpochResponseData.class)
+                        .topics()
+                        .find(topic.name())
+                        .partitions()
+                        .getFirst()
+                        .errorCode());
     }
 
     private TestClient connectClient(String softwareName) {
