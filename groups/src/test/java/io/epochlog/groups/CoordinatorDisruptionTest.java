@@ -2,11 +2,6 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.metadata.BrokerState;
-import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.Topic;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -72,18 +67,7 @@ class CoordinatorDisruptionTest {
     @Test
     void listsGroupsOfMovedPartitionBriefly() {
         fixture.awaitResponse(member.joinAndSync());
-        BrokerIncarnation successor = new BrokerIncarnation(2, 1);
-        fixture.leader.endLeadership();
-        fixture.applyRecords(List.of(
-                new MetadataRecord.PutBroker(new BrokerState(
-                        successor, fixture.getImage().findBroker(1).profile(), true, false)),
-                new MetadataRecord.PutPartition(
-                        new PartitionId(
-                                fixture.getImage()
-                                        .findTopic(Topic.OFFSETS_TOPIC_NAME)
-                                        .id(),
-                                0),
-                        CoordinatorFixture.createPartition(successor))));
+        fixture.moveLeadershipToOtherBroker();
 
         assertThat(fixture.listGroups()).extracting(ListedGroup::groupState).containsExactly("Stable");
         fixture.simulation.runForMs(2_100);

@@ -141,6 +141,18 @@ final class CoordinatorFixture {
         electLeader();
     }
 
+    void moveLeadershipToOtherBroker() {
+        BrokerIncarnation successor = new BrokerIncarnation(2, 1);
+        leader.endLeadership();
+        applyRecords(List.of(
+                new MetadataRecord.PutBroker(
+                        new BrokerState(successor, image.findBroker(1).profile(), true, false)),
+                new MetadataRecord.PutPartition(
+                        new PartitionId(
+                                image.findTopic(Topic.OFFSETS_TOPIC_NAME).id(), 0),
+                        createPartition(successor))));
+    }
+
     /** Replaces the process. No request may be pending. */
     void restartBroker() {
         node.kill();

@@ -6,6 +6,8 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.TopicConfig;
 import java.util.List;
 import java.util.UUID;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,20 @@ class KnownGroupIssuesTest {
                                 .allMatch(topic -> topic.partitions().getFirst().errorCode() == 0)
                         || client.fetchOffsets().isEmpty(),
                 "a commit with an error has stored offset=9");
+    }
+
+    /** The other broker has answered before the move. The client repeats only this broker's request, after an outage. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void completesOrRefusesListingThatIsRetriedLongAfterMove() {
+        client.commitOffset(1, 0);
+        assertThat(fixture.listGroups()).hasSize(1);
+        fixture.moveLeadershipToOtherBroker();
+        fixture.simulation.runForMs(10_000);
+
+        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
+
+        assertPromise(response.errorCode() != 0 || !response.groups().isEmpty(), "no broker has listed group=billing");
     }
 
     private static void assertPromise(boolean holds, String violation) {
