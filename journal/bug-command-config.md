@@ -8,6 +8,6 @@
 
 **Fix.** The API timeout is at least the file's request timeout, and only values must be UTF-8.
 
-**Test.** `ClientCommandTest.acceptsLongRequestTimeoutAndLatin1Comment`.
+**Test.** `ClientCommandTest.acceptsOneTimeoutAndLatin1Comment`.
 
 **Cost.** None.

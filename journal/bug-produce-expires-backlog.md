@@ -14,4 +14,5 @@ later records are aborted. A repeated `--header` key, which kept only its last v
 
 **Cost.** About ten round trips until the window is open, and at most 4 MiB in flight.
 
-**Attempts and remainder.** A fixed window would only have moved the rate below which the backlog expires.
+**Attempts and remainder.** A fixed window would only have moved the rate below which the backlog expires. The first
+version counted `linger.ms` as latency, and never grew (an independent tester, a model; `SendWindowTest`).

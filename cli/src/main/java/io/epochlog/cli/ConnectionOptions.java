@@ -71,12 +71,15 @@ public final class ConnectionOptions {
         int timeoutMs = Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE);
         Properties properties = new Properties();
         // The admin client refuses an API timeout below its request timeout.
-        int fileRequestTimeoutMs = (int) ConfigDef.parseType(
-                "request.timeout.ms", getFileSettings().getOrDefault("request.timeout.ms", "0"), ConfigDef.Type.INT);
-        properties.put("default.api.timeout.ms", Integer.toString(Math.max(timeoutMs, fileRequestTimeoutMs)));
+        properties.put(
+                "default.api.timeout.ms",
+                Integer.toString(Math.max(timeoutMs, getFileInteger("request.timeout.ms", 0))));
         properties.put("max.block.ms", Integer.toString(timeoutMs));
         // Shorter than the operation's timeout, so that a request to a frozen broker is retried at another.
-        properties.put("request.timeout.ms", Integer.toString(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
+        properties.put(
+                "request.timeout.ms",
+                Integer.toString(
+                        Math.min(getFileInteger("default.api.timeout.ms", timeoutMs), MAX_REQUEST_TIMEOUT_MS)));
         properties.putAll(getFileSettings());
         properties.put(BOOTSTRAP_SERVERS_KEY, getBootstrapServers());
         return properties;
@@ -137,6 +140,11 @@ public final class ConnectionOptions {
             throw new CommandException("bootstrap server '" + address + "' has a port outside 0..65535", e);
         }
         throw new CommandException("bootstrap server '" + address + "' is not HOST:PORT");
+    }
+
+    private int getFileInteger(String key, int defaultValue) {
+        return (int) ConfigDef.parseType(
+                key, getFileSettings().getOrDefault(key, Integer.toString(defaultValue)), ConfigDef.Type.INT);
     }
 
     private Map<String, String> getFileSettings() {

@@ -3,17 +3,19 @@ package io.epochlog.cli;
 import java.io.PrintWriter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.consumer.internals.AutoOffsetResetStrategy;
 import org.apache.kafka.common.TopicPartition;
 
 /** Positions a consumer that has {@code auto.offset.reset=none}, and never passes a record silently. */
 final class ConsumerPositions {
     private final Consumer<?, ?> consumer;
-    private final String startPolicy;
+    private final AutoOffsetResetStrategy startPolicy;
     private final Set<TopicPartition> initialPartitions;
     private final PrintWriter errorOutput;
     /** The partitions that start at the log start and have delivered nothing yet. Retention can still move that start. */
@@ -25,11 +27,9 @@ final class ConsumerPositions {
             String startPolicy,
             List<TopicPartition> initialPartitions,
             PrintWriter errorOutput) {
-        if (!List.of("earliest", "latest", "none").contains(startPolicy)) {
-            throw new CommandException("auto.offset.reset=" + startPolicy + " must be earliest, latest or none");
-        }
+        new AutoOffsetResetStrategy.Validator().ensureValid("auto.offset.reset", startPolicy);
         this.consumer = consumer;
-        this.startPolicy = startPolicy;
+        this.startPolicy = AutoOffsetResetStrategy.fromString(startPolicy);
         this.initialPartitions = Set.copyOf(initialPartitions);
         this.errorOutput = errorOutput;
     }
@@ -59,7 +59,7 @@ final class ConsumerPositions {
                 consumer.seekToBeginning(outOfRange.partitions());
             }
             default -> {
-                if (startPolicy.equals("none")) {
+                if (startPolicy.equals(AutoOffsetResetStrategy.NONE)) {
                     throw failure;
                 }
                 failure.partitions().forEach(this::seekToStart);
@@ -69,8 +69,14 @@ final class ConsumerPositions {
 
     /** All records of a partition that was added after the command started are new. */
     private void seekToStart(TopicPartition partition) {
-        if (startPolicy.equals("latest") && initialPartitions.contains(partition)) {
-            consumer.seekToEnd(List.of(partition));
+        if (!startPolicy.equals(AutoOffsetResetStrategy.EARLIEST) && initialPartitions.contains(partition)) {
+            startPolicy
+                    .timestamp()
+                    .map(timestampMs -> consumer.offsetsForTimes(Map.of(partition, timestampMs))
+                            .get(partition))
+                    .ifPresentOrElse(
+                            found -> consumer.seek(partition, found.offset()),
+                            () -> consumer.seekToEnd(List.of(partition)));
         } else {
             partitionsAtLogStart.add(partition);
             consumer.seekToBeginning(List.of(partition));

@@ -104,6 +104,8 @@ final class ProduceCommand implements Callable<Integer> {
         ProducerConfig config = new ProducerConfig(properties);
         LineReader lines = new LineReader(System.in, config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG));
         Duration deliveryTimeout = Duration.ofMillis(config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG));
+        SendWindow window =
+                new SendWindow(deliveryTimeout, Duration.ofMillis(config.getLong(ProducerConfig.LINGER_MS_CONFIG)));
         KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(properties);
         try {
             waitForDelivery(
@@ -111,7 +113,7 @@ final class ProduceCommand implements Callable<Integer> {
                             .daemon()
                             .uncaughtExceptionHandler((_, failure) -> failuresByLine.putIfAbsent(
                                     lines.getLineNumber(), ErrorReporter.describeFailure(failure)))
-                            .start(() -> sendInput(lines, headers, producer, new SendWindow(deliveryTimeout))),
+                            .start(() -> sendInput(lines, headers, producer, window)),
                     deliveryTimeout);
         } finally {
             producer.close(Duration.ZERO);

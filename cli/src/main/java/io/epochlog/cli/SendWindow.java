@@ -16,8 +16,9 @@ final class SendWindow {
     private long limitBytes = MIN_LIMIT_BYTES;
     private long pendingBytes;
 
-    SendWindow(Duration deliveryTimeout) {
-        targetLatencyNanos = deliveryTimeout.toNanos() / 10;
+    SendWindow(Duration deliveryTimeout, Duration linger) {
+        targetLatencyNanos =
+                linger.plus(deliveryTimeout.minus(linger).dividedBy(10)).toNanos();
     }
 
     synchronized void reserveBytes(int recordBytes) throws InterruptedException {

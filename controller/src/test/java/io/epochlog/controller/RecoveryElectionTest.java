@@ -57,10 +57,10 @@ class RecoveryElectionTest {
     void h15PrefersEmptyCommittedEpochToStaleTail() {
         cluster.killBrokers(3);
         for (int epoch = 0; epoch < 3; epoch++) {
-            cluster.runForMs(50);
+            cluster.runForMs(4_000);
             cluster.getBroker(cluster.getLeaderId(partitionId))
                     .client
-                    .sendProposals(List.of(new PartitionProposal.IncrementEpoch(partitionId, epoch)));
+                    .sendProposals(List.of(new PartitionProposal.HandOver(partitionId, epoch, false)));
             cluster.runForMs(50);
         }
         assertThat(getState().lastStart().epoch()).isEqualTo(3);

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The topic, group, produce and consume commands as separate processes. */
 class ClientCommandTest {
@@ -210,12 +212,11 @@ class ClientCommandTest {
         assertThat(clients.readTopic(topic)).hasSize(2_000);
     }
 
-    @Test
-    void acceptsLongRequestTimeoutAndLatin1Comment(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"request.timeout.ms=20000", "default.api.timeout.ms=4900"})
+    void acceptsOneTimeoutAndLatin1Comment(String setting, @TempDir Path directory) throws Exception {
         Path config = Files.writeString(
-                directory.resolve("client.properties"),
-                "# M\u00e1laga\nrequest.timeout.ms=20000\n",
-                StandardCharsets.ISO_8859_1);
+                directory.resolve("client.properties"), "# M\u00e1laga\n" + setting, StandardCharsets.ISO_8859_1);
         CLUSTER.runCommand("topic", "list", "--command-config", config.toString())
                 .assertSuccess();
     }

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** H23 to H25. */
 final class ConsumerHazardsTest {
@@ -145,6 +146,20 @@ final class ConsumerHazardsTest {
         assertThat(client.findEpochEnd(1)).isEqualTo("OFFSET_NOT_AVAILABLE");
         assertThat(client.fetchRecords(20, 1)).isEqualTo("OFFSET_NOT_AVAILABLE");
         assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deposedLeaderReportsNoEndOfTheLog() {
+        String result = Scenario.runSetUp(() -> {
+            ClusterScenario scenario = new ClusterScenario();
+            scenario.commitRecords(A, 10);
+            scenario.partitionNode(A, scenario.cluster.listNodeIds());
+            scenario.awaitLeader(2, B);
+            scenario.commitRecords(B, 1);
+            return scenario.connectClient(A).fetchRecords(10, -1);
+        });
+        assertThat(result).isNotEqualTo("offsets=[]");
     }
 
     private static ScriptedScenario startUncommittedEpoch(long highWatermark) {
