@@ -98,7 +98,8 @@ final class BatchMatcher {
         previousMayBeSuccessor = false;
         previousSuperseded = originalPassed;
         boolean sharesSequences = stored.countSharedSequences(received) > 0;
-        if (stored.epoch() < received.epoch()) {
+        // After a wrap of the epoch, older batches can have any epoch number.
+        if (lowerEpochBatchCount > 0 || (stored.epoch() != received.epoch() && !hasLaterEpoch(stored))) {
             lowerEpochBatchCount++;
             // The leader epoch is -1 where the history is pruned.
             leaderEpochBatchCount =
@@ -121,7 +122,7 @@ final class BatchMatcher {
     void addRecords(ByteBuffer storedBatch) throws RecordFormatException {
         readCount++;
         ProducerBatch stored = ProducerBatch.readFrom(storedBatch);
-        if (stored.epoch() == received.epoch()) {
+        if (lowerEpochBatchCount == 0) {
             compareInSameEpoch(stored, storedBatch);
         } else {
             compareWithLowerEpoch(stored, storedBatch);
@@ -136,7 +137,7 @@ final class BatchMatcher {
     /** Adds a batch whose records no longer exist, and whose timestamps were at most {@code maxTimestampMs}. */
     void addDeletedRecords(ProducerBatch stored, @Nullable BatchDigest digest, long maxTimestampMs)
             throws RecordFormatException {
-        if (stored.epoch() < received.epoch()) {
+        if (lowerEpochBatchCount > 0) {
             ambiguous |= !previousSuperseded && maxTimestampMs >= minTimestampMs;
             return;
         }
@@ -222,7 +223,7 @@ final class BatchMatcher {
         if (previous == null
                 || !previousMayBeSuccessor
                 || originalPassed
-                || received.epoch() - previous.epoch() > MAX_REORDERING_EPOCH_COUNT) {
+                || ((received.epoch() - previous.epoch()) & Short.MAX_VALUE) > MAX_REORDERING_EPOCH_COUNT) {
             return;
         }
         ambiguous |= (predecessor != null && predecessor.epoch() == previous.epoch())
@@ -278,11 +279,16 @@ final class BatchMatcher {
     }
 
     private boolean isStale() {
-        return received.epoch() < latest.epoch();
+        return hasLaterEpoch(latest);
+    }
+
+    private boolean hasLaterEpoch(ProducerBatch stored) {
+        return stored.epoch() > received.epoch()
+                && stored.epoch() - received.epoch() <= ProducerEntry.MAX_EPOCH_DISTANCE;
     }
 
     private boolean isSkipped() {
-        return !overlapping && received.compareStart(latest) < 0;
+        return !overlapping && received.epoch() == latest.epoch() && received.compareStart(latest) < 0;
     }
 
     private boolean isStored() {

@@ -14,6 +14,12 @@ final class ProducerEntry {
     static final SequenceCheck NEXT = new SequenceCheck.Next();
     static final SequenceCheck GAP = new SequenceCheck.Gap();
 
+    /**
+     * librdkafka wraps its epoch to 0, and can be idle on a partition for any number of epochs. So a greater distance does not
+     * show which epoch is later; only a repeat of the batch shows that it is current.
+     */
+    static final int MAX_EPOCH_DISTANCE = 1_024;
+
     private static final SequenceCheck STALE_EPOCH = new SequenceCheck.StaleEpoch();
     private static final int HALF_SEQUENCE_RANGE = 1 << 30;
 
@@ -73,6 +79,9 @@ final class ProducerEntry {
             long state, short epoch, int firstSequence, int recordCount) {
         short lastEpoch = (short) (state >>> 32);
         int lastSequence = (int) state;
+        if (Math.abs(epoch - lastEpoch) > MAX_EPOCH_DISTANCE) {
+            return GAP;
+        }
         if (epoch != lastEpoch) {
             return epoch < lastEpoch ? STALE_EPOCH : checkFirstBatch(firstSequence);
         }

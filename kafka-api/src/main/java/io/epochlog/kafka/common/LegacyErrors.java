@@ -4,14 +4,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Replaces error codes that are newer than a request's version. A client treats an unknown code as not retriable. */
 public final class LegacyErrors {
-    private static final short FIRST_PRODUCE_VERSION_WITH_STORAGE_ERROR = 4;
     private static final short FIRST_FETCH_VERSION_WITH_STORAGE_ERROR = 6;
 
     private LegacyErrors() {}
-
-    public static short adaptProduceCode(short errorCode, short version) {
-        return version < FIRST_PRODUCE_VERSION_WITH_STORAGE_ERROR ? replaceStorageError(errorCode) : errorCode;
-    }
 
     public static short adaptFetchCode(short errorCode, short version) {
         return version < FIRST_FETCH_VERSION_WITH_STORAGE_ERROR ? replaceStorageError(errorCode) : errorCode;

@@ -49,9 +49,10 @@ public final class InitProducerIdHandler {
     private void assignProducerIds() {
         while (remainingIdCount > 0 && !waitingExchanges.isEmpty()) {
             remainingIdCount--;
-            waitingExchanges
-                    .removeFirst()
-                    .sendResponse(new InitProducerIdResponseData().setProducerId(nextProducerId++));
+            Exchange exchange = waitingExchanges.removeFirst();
+            long producerId = ProducerIdOwnership.bindId(
+                    nextProducerId++, exchange.getSession().getAuthentication().findPrincipal());
+            exchange.sendResponse(new InitProducerIdResponseData().setProducerId(producerId));
         }
         allocateIfLow();
     }

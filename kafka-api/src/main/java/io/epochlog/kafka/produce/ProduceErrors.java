@@ -21,6 +21,10 @@ public final class ProduceErrors {
 
     static final ApiError DELETED_TOPIC = new ApiError(Errors.UNKNOWN_TOPIC_ID, "the topic was deleted");
 
+    static final ApiError FOREIGN_PRODUCER_ID = new ApiError(
+            Errors.INVALID_PRODUCER_ID_MAPPING,
+            "the producer ID was issued to another principal; create a new producer");
+
     private ProduceErrors() {}
 
     /** Returns null for a committed batch. */
@@ -47,7 +51,8 @@ public final class ProduceErrors {
                 new ApiError(
                         Errors.INVALID_RECORD,
                         "the batch was not appended, because it may repeat or precede stored records of this producer");
-            case DISK_FULL -> new ApiError(Errors.KAFKA_STORAGE_ERROR, "the leader's disk is nearly full");
+            // aiokafka does not retry KAFKA_STORAGE_ERROR.
+            case DISK_FULL -> new ApiError(Errors.NOT_LEADER_OR_FOLLOWER, "the leader's disk is nearly full");
         };
     }
 

@@ -30,6 +30,7 @@ public final class ProduceHandler implements InPlaceHandler {
 
     private final BrokerContext context;
     private final TopicCache topics;
+    private final RetryOrder retryOrder;
     private final Metrics.Counter batchCounter;
     private final ProduceRequestReader stateReader = new ProduceRequestReader();
     private final BatchValidator stateValidator;
@@ -44,6 +45,7 @@ public final class ProduceHandler implements InPlaceHandler {
     public ProduceHandler(BrokerContext context) {
         this.context = context;
         topics = new TopicCache(context);
+        retryOrder = new RetryOrder(context.getLoop());
         stateValidator = createInlineValidator();
         validationQueue = new ValidationQueue(context);
         workerValidator = new BatchValidator(context.settings().maxDecompressedBytes());
@@ -102,7 +104,7 @@ public final class ProduceHandler implements InPlaceHandler {
 
     private void startOperation(Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex) {
         ProduceOperation operation = idleOperations.isEmpty()
-                ? new ProduceOperation(context, topics, writer, this::recycleOperation)
+                ? new ProduceOperation(context, topics, retryOrder, writer, this::recycleOperation)
                 : idleOperations.removeLast();
         batchCounter.add(operation.appendBatches(exchange, stateReader, errorsByBatchIndex));
     }

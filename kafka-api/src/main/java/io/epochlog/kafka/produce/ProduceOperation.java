@@ -1,21 +1,23 @@
 package io.epochlog.kafka.produce;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.ProduceRequestReader;
 import io.epochlog.kafka.codec.ProduceResponseWriter;
 import io.epochlog.kafka.codec.ProduceResult;
 import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.common.ApiError;
-import io.epochlog.kafka.common.LegacyErrors;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendCallback;
 import io.epochlog.replication.AppendResult;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.ProducerBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,7 @@ final class ProduceOperation implements ResponseFrame {
 
     private final BrokerContext context;
     private final TopicCache topics;
+    private final RetryOrder retryOrder;
     private final ProduceResponseWriter writer;
     private final Consumer<ProduceOperation> recycler;
 
@@ -54,10 +57,12 @@ final class ProduceOperation implements ResponseFrame {
     ProduceOperation(
             BrokerContext context,
             TopicCache topics,
+            RetryOrder retryOrder,
             ProduceResponseWriter writer,
             Consumer<ProduceOperation> recycler) {
         this.context = context;
         this.topics = topics;
+        this.retryOrder = retryOrder;
         this.writer = writer;
         this.recycler = recycler;
     }
@@ -141,7 +146,9 @@ final class ProduceOperation implements ResponseFrame {
         private int sizeBytes;
         private long maxTimestampMs;
         private long producerId;
+        private short producerEpoch;
         private int firstSequence;
+        private long connectionId;
 
         void resetResult(TopicKey key, int index) {
             topicKey = key;
@@ -152,9 +159,8 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         void submitBatch(TopicCache.@Nullable Entry entry, ByteBuffer batch, @Nullable ApiError validationError) {
-            ApiError refusal = validationError != null || entry == null
-                    ? validationError
-                    : ProduceErrors.findPolicyError(entry.topic(), batch, responseExpected);
+            ApiError refusal =
+                    validationError != null || entry == null ? validationError : findRefusal(entry.topic(), batch);
             if (refusal != null) {
                 refuseBatch(refusal);
                 if (refusal.error().exception() instanceof RetriableException) {
@@ -170,26 +176,31 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         private void appendBatch(TopicCache.Entry entry, ByteBuffer batch) {
+            sizeBytes = batch.remaining();
+            maxTimestampMs = BatchHeader.getMaxTimestampMs(batch, batch.position());
+            producerId = BatchHeader.getProducerId(batch, batch.position());
+            firstSequence = BatchHeader.getFirstSequence(batch, batch.position());
+            producerEpoch = BatchHeader.getProducerEpoch(batch, batch.position());
+            connectionId = getExchange().getSession().getConnectionId();
             PartitionLeader servingLeader = topics.findServingLeader(entry, partitionIndex);
             if (servingLeader == null) {
                 boolean known = partitionIndex >= 0
                         && partitionIndex < entry.topic().partitions().size();
+                // This broker can become the leader before the next batch arrives.
+                applyRetryOrder(entry.topic(), AppendResult.Status.NOT_LEADER);
                 setError(known ? ProduceErrors.NOT_LEADER : ProduceErrors.UNKNOWN_PARTITION);
                 addLeaderHint(entry.topic());
                 return;
             }
             topic = entry.topic();
             leader = servingLeader;
-            sizeBytes = batch.remaining();
-            maxTimestampMs = BatchHeader.getMaxTimestampMs(batch, batch.position());
-            producerId = BatchHeader.getProducerId(batch, batch.position());
-            firstSequence = BatchHeader.getFirstSequence(batch, batch.position());
             openPartCount++;
-            servingLeader.appendInPlace(batch, getExchange().getSession().getConnectionId(), this);
+            servingLeader.appendInPlace(batch, connectionId, this);
         }
 
         @Override
-        public void handleResult(AppendResult.Status status, long resultOffset, boolean sequenceReused) {
+        public void handleResult(AppendResult.Status leaderStatus, long resultOffset, boolean sequenceReused) {
+            AppendResult.Status status = applyRetryOrder(Objects.requireNonNull(topic), leaderStatus);
             if (sequenceReused) {
                 logSequenceReuse(Objects.requireNonNull(topic).name());
             }
@@ -205,6 +216,29 @@ final class ProduceOperation implements ResponseFrame {
             completePart();
         }
 
+        @CanIgnoreReturnValue
+        private AppendResult.Status applyRetryOrder(Topic targetTopic, AppendResult.Status status) {
+            ApiError error = ProduceErrors.convertStatus(status);
+            boolean retriable = error != null && error.error().exception() instanceof RetriableException;
+            if (producerId == BatchHeader.NO_PRODUCER_ID || (!retriable && retryOrder.isEmpty())) {
+                return status;
+            }
+            PartitionId partitionId = new PartitionId(targetTopic.id(), partitionIndex);
+            boolean followsRetry = retryOrder.recordResult(
+                    new RetryOrder.Key(connectionId, partitionId, producerId),
+                    new ProducerBatch(producerEpoch, firstSequence, 0, -1),
+                    retriable);
+            return followsRetry && !retriable ? AppendResult.Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND : status;
+        }
+
+        private @Nullable ApiError findRefusal(Topic targetTopic, ByteBuffer batch) {
+            return ProducerIdOwnership.mayUseId(
+                            BatchHeader.getProducerId(batch, batch.position()),
+                            getExchange().getSession().getAuthentication())
+                    ? ProduceErrors.findPolicyError(targetTopic, batch, responseExpected)
+                    : ProduceErrors.FOREIGN_PRODUCER_ID;
+        }
+
         private void handleFailure(AppendResult.Status status, Topic appendedTopic) {
             ApiError error = Objects.requireNonNull(ProduceErrors.convertStatus(status));
             String limitViolation =
@@ -213,8 +247,6 @@ final class ProduceOperation implements ResponseFrame {
                 refuseBatch(new ApiError(error.error(), limitViolation));
             } else {
                 setError(error);
-                errorCode =
-                        LegacyErrors.adaptProduceCode(errorCode, getExchange().getVersion());
             }
             if (status == AppendResult.Status.NOT_LEADER) {
                 addLeaderHint(appendedTopic);

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LegacyErrorsTest {
     @ParameterizedTest
-    @CsvSource({"3, NOT_LEADER_OR_FOLLOWER", "4, KAFKA_STORAGE_ERROR"})
-    void refusesProduceOnFullDiskWithCodeOfItsVersion(int version, Errors expectedError) {
+    @CsvSource({"3, NOT_LEADER_OR_FOLLOWER", "4, NOT_LEADER_OR_FOLLOWER", "12, NOT_LEADER_OR_FOLLOWER"})
+    void refusesProduceOnFullDiskWithCodeThatEveryClientRetries(int version, Errors expectedError) {
         TestCluster cluster = new TestCluster();
         Topic topic = cluster.createTopic("events", 1);
         TestClient client = cluster.connectClient(1);

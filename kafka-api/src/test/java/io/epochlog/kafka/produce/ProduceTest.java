@@ -32,8 +32,7 @@ class ProduceTest {
             Errors.NOT_LEADER_OR_FOLLOWER,
             Errors.NOT_ENOUGH_REPLICAS,
             Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND,
-            Errors.REQUEST_TIMED_OUT,
-            Errors.KAFKA_STORAGE_ERROR);
+            Errors.REQUEST_TIMED_OUT);
 
     private final TestCluster cluster = new TestCluster();
     private final Topic topic = cluster.createTopic("events", 2);

@@ -6,6 +6,8 @@ import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
+import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The decision table of docs/producers.md, and clients' request patterns. */
 class ProducerSequenceTest extends ProducerSequenceFixture {
@@ -52,6 +56,88 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
             assertThat(produceBatch(corrupt)).isEqualTo("CORRUPT_MESSAGE");
             assertResult(0, 1, "b", RETRY);
         }
+    }
+
+    /** librdkafka would report the first batch as delivered, with offset -1. */
+    @Test
+    void acknowledgesNoBatchWhileItsPredecessorAwaitsRetry() {
+        cluster.simulation.getNode(3).pause();
+        sendBatch(0, 0, "a");
+        cluster.simulation.runForMs(50);
+        cluster.simulation.getNode(3).kill();
+        assertThat(receiveResult()).isEqualTo(UNDECIDED);
+        cluster.simulation.runForMs(3_000);
+        assertResult(0, 1, "b", UNDECIDED);
+        assertResult(0, 0, "a", "0");
+        assertResult(0, 1, "b", "1");
+    }
+
+    /** librdkafka resends all its unacknowledged batches together. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void acknowledgesPipelinedBatchesInOrder(int seed) {
+        Random random = new Random(seed);
+        String values = "abcdefghijklmnopqrstuvwxyz".repeat(20);
+        int acknowledgedCount = 0;
+        for (int round = 0; round < 100; round++) {
+            int firstSequence = acknowledgedCount;
+            int endSequence = firstSequence + random.nextInt(2, 6);
+            for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+                sendDuringRandomFault(createBatch(1, sequence, values.substring(sequence, sequence + 1)), random);
+            }
+            boolean hadLeaderError = false;
+            for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+                String result = receiveResult();
+                if (result.equals("" + sequence)) {
+                    assertThat(hadLeaderError)
+                            .as("error before sequence=%d", sequence)
+                            .isFalse();
+                    acknowledgedCount = sequence + 1;
+                } else {
+                    assertThat(result).isIn(RETRY, UNDECIDED, "CORRUPT_MESSAGE");
+                    // The broker cannot trust the producer fields of a corrupt batch.
+                    hadLeaderError = !result.equals("CORRUPT_MESSAGE");
+                }
+            }
+        }
+        assertThat(acknowledgedCount).isGreaterThan(20);
+        assertThat(readValues()).startsWith(values.substring(0, acknowledgedCount));
+    }
+
+    @Test
+    void neverAppendsDelayedBatchFromConnectionThatProducerHasLeft() {
+        TestClient abandoned = client;
+        assertResults(0, 2, "a", RETRY, "0");
+        reconnectClient();
+        assertResult(0, 3, "c", "1");
+        client = abandoned;
+        assertResult(0, 3, "b", RETRY);
+    }
+
+    /** librdkafka continues with epoch 0 under the same producer ID. */
+    @Test
+    void continuesAfterProducerEpochWraps() {
+        assertResult(1, 0, "a", "0");
+        assertResults(Short.MAX_VALUE, 0, "b", RETRY, "1");
+        assertResults(0, 0, "b", RETRY, FAIL);
+        assertResults(1, 0, "c", RETRY, "2", "2");
+        assertResult(1, 1, "d", "3");
+        assertResult(2, 0, "d", FAIL);
+        assertResult(3, 0, "e", "4");
+        reconnectClient();
+        assertResult(Short.MAX_VALUE, 0, "x", RETRY);
+        assertThat(readValues()).isEqualTo("abcde");
+    }
+
+    /** Some clients give concurrent batches one sequence. With equal records, that looks like KafkaJS's retry after a timeout. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void appendsEqualRecordsUnderReusedSequence() {
+        sendBatch(0, 0, "a");
+        timestampMs++;
+        sendBatch(0, 0, "a");
+        cluster.simulation.runForMs(1_000);
+        assertThat(readValues()).isEqualTo("aa");
     }
 
     @Test
@@ -452,5 +538,17 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         }
         moveLeader(2);
         assertResult(1, 0, "b", "0");
+    }
+
+    private void sendDuringRandomFault(MemoryRecords batch, Random random) {
+        if (random.nextInt(4) == 0) {
+            batch.buffer().put(62, (byte) 9);
+        }
+        List<Integer> pausedIds = random.nextInt(4) == 0 ? List.of(2, 3) : List.of();
+        pausedIds.forEach(brokerId -> cluster.simulation.getNode(brokerId).pause());
+        cluster.simulation.runForMs(random.nextInt(2_000));
+        client.sendRequest(Requests.createProduce(topic, 0, batch));
+        cluster.simulation.runForMs(random.nextInt(2_000));
+        pausedIds.forEach(brokerId -> cluster.simulation.getNode(brokerId).resume());
     }
 }

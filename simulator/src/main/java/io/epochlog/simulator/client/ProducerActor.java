@@ -53,8 +53,7 @@ public final class ProducerActor extends ClientActor {
             Errors.NOT_LEADER_OR_FOLLOWER,
             Errors.NOT_ENOUGH_REPLICAS,
             Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND,
-            Errors.REQUEST_TIMED_OUT,
-            Errors.KAFKA_STORAGE_ERROR);
+            Errors.REQUEST_TIMED_OUT);
 
     private final PartitionId partitionId;
     private final CommittedLog committed;

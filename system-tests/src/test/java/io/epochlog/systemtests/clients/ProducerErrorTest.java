@@ -17,7 +17,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -151,13 +150,7 @@ class ProducerErrorTest {
         List<LogRecord> records = fixture.getClients().readTopic(run.topic());
         Set<String> expectedLines = records.stream()
                 .map(record -> "acknowledged " + record.key() + " " + record.partition() + " " + record.offset())
-                .collect(Collectors.toCollection(HashSet::new));
-        if (run.topic().startsWith("confluent")) {
-            // When a later batch succeeds, librdkafka acknowledges one that awaits its retry by itself, without an
-            // offset.
-            records.forEach(
-                    record -> expectedLines.add("acknowledged " + record.key() + " " + record.partition() + " -1"));
-        }
+                .collect(Collectors.toSet());
         assertThat(results.stream().filter(line -> line.startsWith("acknowledged") && !expectedLines.contains(line)))
                 .as("acknowledgements of %s that do not match the log", run.topic())
                 .isEmpty();
