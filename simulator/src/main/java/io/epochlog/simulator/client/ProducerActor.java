@@ -189,8 +189,11 @@ public final class ProducerActor extends ClientActor {
         SimpleRecord[] records = pendingBatches.stream()
                 .flatMap(batch -> Arrays.stream(batch.content))
                 .toArray(SimpleRecord[]::new);
+        // A record keeps its sequence within an epoch, and acknowledged batches can lie between or after the pending
+        // ones.
+        boolean sequencesConsecutive = first.firstSequence + records.length == nextSequence;
         pendingBatches.clear();
-        if (random.nextInt(3) == 0) {
+        if (random.nextInt(3) == 0 && sequencesConsecutive) {
             nextSequence = first.firstSequence + 1;
             conflicts.recordDiscontinuity(producerEpoch);
         } else {
