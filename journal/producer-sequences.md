@@ -1,5 +1,7 @@
 # Deduplication by content
 
+The rules below that count records or failures were [wrong](bug-renumbered-retry-stored-twice.md), and are replaced.
+
 ## Problem
 
 0.1.0 took any batch whose sequences it had passed for a retry, and refused a gap forever. Both assume that a client never

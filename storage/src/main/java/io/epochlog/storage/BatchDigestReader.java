@@ -1,9 +1,11 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,16 +50,36 @@ final class BatchDigestReader {
         }
     }
 
+    /** Adds the digests of {@code batches} to those of {@code entriesByProducerId} that list them. */
+    void addCachedDigests(Map<Long, ProducerEntry> entriesByProducerId, List<ByteBuffer> batches) {
+        for (ByteBuffer batch : batches) {
+            ProducerEntry entry = entriesByProducerId.get(BatchHeader.getProducerId(batch, 0));
+            if (entry != null && decodedBytes < MAX_DECODED_BYTES) {
+                setDigest(entry, batch);
+            }
+        }
+    }
+
     private void addDigest(ProducerEntry entry, ProducerBatch batch) {
         batchCount++;
-        try (RecordCursor cursor =
-                new RecordCursor(reader.readBatches(partitionId, log, batch.baseOffset(), batch.getEndOffset(), 1)
-                        .slice())) {
-            entry.setDigest(batch.baseOffset(), BatchDigest.computeFrom(cursor, batch.epoch()));
-            decodedBytes += cursor.getPosition();
-        } catch (DamagedDataException | RecordFormatException e) {
+        try {
+            setDigest(
+                    entry,
+                    reader.readBatches(partitionId, log, batch.baseOffset(), batch.getEndOffset(), 1)
+                            .slice());
+        } catch (DamagedDataException e) {
             // Damage to an expired batch must not stop retention.
             LOG.debug("No digest for offset={} of partition={}: {}", batch.baseOffset(), partitionId, e.getMessage());
+        }
+    }
+
+    private void setDigest(ProducerEntry entry, ByteBuffer batch) {
+        ProducerBatch header = ProducerBatch.readFrom(batch);
+        try (RecordCursor cursor = new RecordCursor(batch)) {
+            entry.setDigest(header.baseOffset(), BatchDigest.computeFrom(cursor, header.epoch()));
+            decodedBytes += cursor.getPosition();
+        } catch (RecordFormatException e) {
+            LOG.warn("Cannot decode offset={} of partition={}: {}", header.baseOffset(), partitionId, e.getMessage());
         }
     }
 }

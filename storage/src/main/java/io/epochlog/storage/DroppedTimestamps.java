@@ -7,7 +7,7 @@ import io.epochlog.metadata.TopicConfig;
  * above a bound is no retry of those records.
  *
  * @param maxMs covers all of them
- * @param lostProducersMaxMs covers those whose producer entries were lost
+ * @param lostProducersMaxMs covers those whose producer entries were lost, or omitted when a snapshot was rewound
  * @param lostProducersExpiryMs the wall clock time until which a batch counts as a possible retry of those; 0 without a loss
  */
 public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostProducersExpiryMs) {
@@ -21,11 +21,16 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
 
     /** Returns the bounds that follow from the default limit on the timestamps of batches appended up to {@code appendTimeMs}. */
     static DroppedTimestamps deriveFromAppendTime(long appendTimeMs) {
-        return NONE.addTimestamp(appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs());
+        return NONE.addTimestamp(appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs())
+                .markEntriesOmitted();
     }
 
     DroppedTimestamps addTimestamp(long timestampMs) {
         return new DroppedTimestamps(Math.max(maxMs, timestampMs), lostProducersMaxMs, lostProducersExpiryMs);
+    }
+
+    DroppedTimestamps markEntriesOmitted() {
+        return new DroppedTimestamps(maxMs, maxMs, lostProducersExpiryMs);
     }
 
     /** A bound in the future would refuse every new producer, so it is at most {@code wallClockMs}. */

@@ -33,6 +33,12 @@ public record LogSnapshot(
                 : new LogSnapshot(offset, history, EMPTY.producerState, run, droppedTimestamps);
     }
 
+    LogSnapshot markEntriesOmitted() {
+        return droppedTimestamps == null
+                ? this
+                : new LogSnapshot(offset, history, producerState, producerFile, droppedTimestamps.markEntriesOmitted());
+    }
+
     LogSnapshot markProducersLost(long wallClockMs) {
         DroppedTimestamps timestamps =
                 droppedTimestamps != null ? droppedTimestamps : DroppedTimestamps.deriveFromAppendTime(wallClockMs);

@@ -59,7 +59,9 @@ final class ProducerBatchSearch {
     private @Nullable Long minTimestampMs;
 
     private boolean exhausted;
-    private boolean reachedDroppedSegments;
+
+    /** An upper bound for the deleted batches that no entry lists, or {@link Long#MIN_VALUE} if there are none. */
+    private long unlistedMaxTimestampMs = Long.MIN_VALUE;
 
     /** {@code producerLoss} is the result of {@link StoredLog#findProducerLoss}. */
     ProducerBatchSearch(
@@ -183,7 +185,10 @@ final class ProducerBatchSearch {
         StoredLog storedLog = log.getStoredLog();
         runTask(reader -> new StoredProducers(reader, partitionId, storedLog).findStartEntry(producerId), entry -> {
             exhausted = true;
-            reachedDroppedSegments = storedLog.start().offset() > 0;
+            DroppedTimestamps timestamps = storedLog.computeTimestampsBelow(0);
+            unlistedMaxTimestampMs = entry.isEmpty() && timestamps != null
+                    ? timestamps.lostProducersMaxMs()
+                    : findMaxTimestampMsBelow(storedLog, 0);
             addBatches(entry.listBatches());
             continueSearch();
         });
@@ -289,8 +294,8 @@ final class ProducerBatchSearch {
         if (mayRepeatLostBatch()) {
             source.addLostBatches(log.getStoredLog().start().offset());
         }
-        if (reachedDroppedSegments) {
-            source.addUnlistedBatches(findMaxTimestampMsBelow(log.getStoredLog(), 0));
+        if (unlistedMaxTimestampMs > Long.MIN_VALUE) {
+            source.addUnlistedBatches(unlistedMaxTimestampMs);
         }
         Runnable completion = () -> runTask(_ -> source.computeMatch(), callback);
         ProducerBatch successor = source.findSuccessor();

@@ -2,6 +2,8 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +13,14 @@ import java.util.Map;
  * task of {@link ProducerFiles}.
  */
 final class SnapshotCapture {
+    private static final int MAX_COPIED_BYTES = 4 << 20;
+
     private final PartitionId partitionId;
     private final long logStartOffset;
     private final List<EpochEntry> history;
     private final StoredLog storedLog;
     private final CachedBatches cachedBatches;
+    private final List<ByteBuffer> unflushedBatches = new ArrayList<>();
 
     SnapshotCapture(LogState log) {
         this(log, log.getLogStartOffset());
@@ -28,6 +33,21 @@ final class SnapshotCapture {
         history = log.getHistory().getEntries();
         storedLog = log.getStoredLog();
         cachedBatches = log.getCachedBatches().copyFrom(storedLog.getEndOffset());
+    }
+
+    /** Copies the last deleted batches that only the cache holds, for their digests. Runs on the state thread. */
+    void copyUnflushedBatches(LogState log, CacheView view) {
+        long copiedBytes = 0;
+        int endIndex = cachedBatches.findIndex(logStartOffset);
+        int firstIndex = Math.max(0, endIndex - BatchDigestReader.MAX_BATCH_COUNT);
+        for (int index = endIndex - 1; index >= firstIndex && copiedBytes < MAX_COPIED_BYTES; index--) {
+            ByteBuffer batch =
+                    log.readCached(view, cachedBatches.getBaseOffset(index), cachedBatches.getBaseOffset(index + 1), 0);
+            if (batch != null) {
+                unflushedBatches.add(batch);
+                copiedBytes += batch.limit();
+            }
+        }
     }
 
     LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer)
@@ -47,6 +67,7 @@ final class SnapshotCapture {
                         index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
             }
         }
+        new BatchDigestReader(reader, partitionId, producerSource).addCachedDigests(overlay, unflushedBatches);
         return buildSnapshot(
                 offset,
                 new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));
@@ -80,7 +101,8 @@ final class SnapshotCapture {
             }
             return null;
         };
-        return buildSnapshot(offset, writer.writeTransferableRun(entries, offset));
+        return buildSnapshot(offset, writer.writeTransferableRun(entries, offset))
+                .markEntriesOmitted();
     }
 
     private long findBaseOffset(SegmentReader reader) throws DamagedDataException {

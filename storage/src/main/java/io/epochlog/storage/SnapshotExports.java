@@ -120,10 +120,12 @@ final class SnapshotExports {
             context.loop().execute(() -> completeExport(key, export, null, null));
             return export;
         }
+        SnapshotCapture capture = new SnapshotCapture(key.log(), key.offset());
+        capture.copyUnflushedBatches(key.log(), journal.getCache().getView());
         journal.getProducerFiles()
                 .writeInBackground(
                         key.log().getPartitionId(),
-                        new SnapshotCapture(key.log(), key.offset())::createSnapshot,
+                        capture::createSnapshot,
                         LogSnapshot::producerFile,
                         snapshot -> completeExport(key, export, snapshot, null),
                         damage -> completeExport(key, export, null, damage));

@@ -10,6 +10,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -29,10 +31,13 @@ class DeletedBatchMatchTest {
         commitBatch(createBatch(0, 0, TIMESTAMP_MS, "a"));
     }
 
-    @Test
-    void digestAndTimestampBoundSurviveTransferAndRestart() {
+    @ParameterizedTest(name = "flushed={0}")
+    @ValueSource(booleans = {false, true})
+    void digestAndTimestampBoundSurviveTransferAndRestart(boolean flushed) {
         first.getLog().advanceLogStart(1);
-        replicas.evictCaches();
+        if (flushed) {
+            replicas.evictCaches();
+        }
         LogSnapshot snapshot = first.awaitResult(first.getLog()::createSnapshot);
         StoreFixture second = replicas.getStore(1);
         second.<Boolean>awaitResult(

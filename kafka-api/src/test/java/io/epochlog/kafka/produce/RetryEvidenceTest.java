@@ -86,6 +86,18 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     }
 
     @Test
+    void appendsInNewEpochIfOnlyOtherProducersRecordsAreDeleted() {
+        timestampMs = 0;
+        deleteAllRecords();
+        assertResult(0, 5, "a", RETRY);
+        assertAppended(0, 5, "a");
+        assertResult(9, 1, "b", RETRY);
+        assertAppended(9, 1, "b");
+        appendOtherRecords(100);
+        assertAppended(18, 0, "c");
+    }
+
+    @Test
     void judgesDeletedRecordsByTheLowestTimestampOfTheBatch() {
         assertResult(0, 0, "a", "0");
         deleteAllRecords();

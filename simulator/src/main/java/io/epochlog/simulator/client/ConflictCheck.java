@@ -76,8 +76,7 @@ final class ConflictCheck {
             if (logStartOffset > 0
                     && other.epoch() < batch.epoch()
                     && isDiscontinuous(other.epoch())
-                    && other.firstSequence() == 0
-                    && !committed.holdsEverySentRecord(other.recordIds().getFirst())) {
+                    && !hasStoredEpochStart(other.epoch())) {
                 return true;
             }
         }
@@ -121,6 +120,13 @@ final class ConflictCheck {
                 && other.maxTimestampMs() >= batch.minTimestampMs()
                 && batch.epoch() - other.epoch() <= MAX_REORDERING_EPOCH_COUNT;
         return other.epoch() < batch.epoch() && (repeatsRecord || mayPrecedeSkippedSequences);
+    }
+
+    private boolean hasStoredEpochStart(int epoch) {
+        return sentBatches.stream()
+                .anyMatch(batch -> batch.epoch() == epoch
+                        && batch.firstSequence() == 0
+                        && committed.holdsEverySentRecord(batch.recordIds().getFirst()));
     }
 
     /** A forced election can remove sequences from any epoch. */

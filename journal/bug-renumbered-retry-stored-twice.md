@@ -1,0 +1,27 @@
+# A renumbered retry was stored twice (D1, D2, D3)
+
+**Found by** independent testers (models), with librdkafka and then the Java client. A record expired or was refused, the client resent
+its other unacknowledged records in a new producer epoch, and the log stored them again. It took timestamps that did not ascend (D1),
+equal records (D2), or a deleted original (D3).
+
+**Cause.** `BatchMatcher` ended its search at the first older timestamp, aligned at the first equal record, and suspected a deleted batch
+only if the record counts matched. `SequencePolicy` appended a suspect after one or eight failures, and ignored what lay beyond its bounds (L13).
+
+**Fix.** Any record with the content and timestamp of a possible original fails the batch, every time. Deleted records are excluded only
+by their highest timestamp, which the log now stores; that part comes from unreleased work, and ends the needless failures of W1 and W3.
+`docs/producers.md` argues which batches can be originals.
+
+| Rejected | Why |
+|---|---|
+| The producer's last 16 batches | Java writes to a new leader while a batch waits at the former one, so an original can be thousands of batches old |
+| All of the producer's batches | With constant timestamps, every search would reach its bound, and one oversized record would stop the producer |
+| Failing every batch that may precede skipped sequences | It never ends after a topic's recreation with constant timestamps. It protects only clients that both retry out of order and renumber, of which none is known, and ends after eight epochs |
+
+**Tests.** `RetryEvidenceTest`, `DeletedBatchMatchTest`. The simulator's producers now have unordered and constant timestamps, equal
+records, and expiry of single records. Without the fix, 176 of the first 1,500 seeds fail: 70 with duplicates, among them
+producers with each of the three triggers, and 91 with wrong acknowledgements. `ConflictCheck` reads the leader's uncommitted records instead of assuming that any may be
+stored, and allows for an unseen record only at an unseen offset that was free when it was sent (T4).
+
+**Cost.** Some producers fail until they are replaced; `docs/producers.md` lists them, and the simulated application replaces
+its producer in those cases. `ConflictCheck` accepts a failure in a new epoch once any batch of an earlier one is deleted. New records that equal
+a possible original fail. The index scan has no bound now, only the reads do. Feature version 3 stores the timestamp.
