@@ -11,6 +11,8 @@ import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.ScramVerifier;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +36,8 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirs
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The SASL exchange, including input that no stock client sends. */
 class SaslTest {
@@ -189,6 +193,28 @@ class SaslTest {
         cluster.simulation.runForMs(10);
 
         assertThat(client.readingPaused).isTrue();
+    }
+
+    /** Every authenticated user knows the cluster ID, which is all that the two clusters share. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void saltOfUnknownUserCannotBeComputedFromTheClusterId() throws Exception {
+        List<String> salts = new ArrayList<>();
+        for (String password : List.of("first", "second")) {
+            Map<String, ScramVerifier> verifiers = SecuritySettings.createVerifiers(password);
+            TestCluster otherCluster = new TestCluster(KafkaApiSettings.DEFAULTS.withSecurity(
+                    new SecuritySettings(true, List.of(SCRAM), Set.of(), Map.of("admin", verifiers))));
+            otherCluster.controller.commitRecords(List.of(new MetadataRecord.PutUser("admin", verifiers)));
+            otherCluster.simulation.runForMs(10);
+            TestClient client = otherCluster.connectClient(1);
+            client.callApi(new SaslHandshakeRequestData().setMechanism(SCRAM), SaslHandshakeResponseData.class);
+            salts.add(Arrays.toString(new ServerFirstMessage(
+                            sendToken(client, new ClientFirstMessage("nobody", "nonce", Map.of()).toBytes())
+                                    .authBytes())
+                    .salt()));
+        }
+
+        assertThat(Set.copyOf(salts).size()).as("distinct salts").isEqualTo(2);
     }
 
     @Test

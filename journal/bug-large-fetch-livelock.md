@@ -1,0 +1,16 @@
+# Consumers of large records on a saturated link received nothing
+
+Row F12. An independent tester (a model) found it.
+
+**Symptom.** 80 consumers of 8 MB records on 400 Mbit/s completed none in 40 s, and the broker closed 3,380 connections.
+
+**Cause.** Every Fetch got one batch however much was unsent. The buffer limit then closed the oldest transfers, which were the nearest to
+their end.
+
+**Fix.** A response above 128 KiB waits unencoded for the response budget (`ResponseReservation`). Meanwhile clients that read nothing for 3
+s are closed. The same run completed 227 of a possible 250 records, and closed no connection.
+
+**Tests.** `FetchFairnessTest`, `KafkaListenerTest.closesStalledReaderOnRequest`.
+
+**Cost.** A waiting batch is read from disk twice. Clients that read slowly on purpose can delay others' large batches. Incomplete Produce
+requests on a saturated link are still evicted; the tester measured a quarter of the link's rate there.
