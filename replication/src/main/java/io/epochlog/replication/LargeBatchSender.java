@@ -5,7 +5,9 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,10 @@ final class LargeBatchSender {
     private final LeaderSession session;
     private final PeerConnection connection;
     private final int partBytes;
+    private final Deque<Runnable> reservationWaiters = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
     private @Nullable Transfer transfer;
+    private boolean reserved;
     private int inFlightCount;
 
     LargeBatchSender(LeaderSession session, PeerConnection connection, int maxReadBytes) {
@@ -39,12 +43,29 @@ final class LargeBatchSender {
     }
 
     boolean isBusy() {
-        return transfer != null;
+        return transfer != null || reserved;
     }
 
     /** Runs {@code task} once the current batch is sent. */
     void awaitCompletion(Runnable task) {
         waiters.add(task);
+    }
+
+    /**
+     * Runs {@code task} once the sender is reserved for it, in the order of these calls. It must call {@link #releaseReservation}.
+     * Without a reservation, cached batches would always overtake one that is read from the disk.
+     */
+    void awaitReservation(Runnable task) {
+        reservationWaiters.add(task);
+    }
+
+    /** Runs {@code sendTask} while the sender is idle. If that sends no batch, the next waiter continues. */
+    void releaseReservation(Runnable sendTask) {
+        reserved = false;
+        sendTask.run();
+        if (!isBusy()) {
+            endTransfer();
+        }
     }
 
     /** Takes ownership of {@code batch}, whose position is 0. */
@@ -94,6 +115,10 @@ final class LargeBatchSender {
         List<Runnable> dueWaiters = waiters;
         waiters = new ArrayList<>();
         dueWaiters.forEach(Runnable::run);
+        if (!reservationWaiters.isEmpty()) {
+            reserved = true;
+            reservationWaiters.removeFirst().run();
+        }
     }
 
     private record Transfer(Subscription subscription, ByteBuffer batch, long appendTimeMs) {}

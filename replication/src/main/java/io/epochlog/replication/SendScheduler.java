@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses what one session sends next. Caught-up replicas and those that catch up have separate queues and separate
@@ -42,6 +43,7 @@ final class SendScheduler {
     private final ReusableResponse response;
     private final CachedRun cachedRun = new CachedRun();
     private int unsentDataBytes;
+    private @Nullable Runnable liveCreditWaiter;
 
     /** Bytes that were appended for the live queue and are not sent yet. */
     private long queuedLiveBytes;
@@ -74,8 +76,21 @@ final class SendScheduler {
     void setLimits(long liveLimitBytes, long catchUpLimitBytes) {
         liveCredit.limitBytes = liveLimitBytes;
         catchUpCredit.limitBytes = catchUpLimitBytes;
+        if (liveCreditWaiter != null) {
+            awaitLiveCredit(liveCreditWaiter);
+        }
         if (hasReadyData() || throttledQueue.isReady()) {
             leaderSet.requestSend();
+        }
+    }
+
+    /** Runs {@code task}, possibly inside this call, once the follower accepts another live batch. Only one task may wait. */
+    void awaitLiveCredit(Runnable task) {
+        if (liveCredit.sentBytes < liveCredit.limitBytes) {
+            liveCreditWaiter = null;
+            task.run();
+        } else {
+            liveCreditWaiter = task;
         }
     }
 
@@ -188,6 +203,10 @@ final class SendScheduler {
             } else {
                 leaderSet.getContext().metrics().catchUpBytes.add(sizeBytes);
             }
+        }
+
+        boolean isLive() {
+            return this == liveQueue;
         }
 
         /** Holds credit for a disk read. */

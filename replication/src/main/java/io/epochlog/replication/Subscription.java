@@ -183,12 +183,7 @@ final class Subscription {
         queue.beginRead();
         log.read(readOffset, endOffset, maxBytes, ReadPriority.REBUILD, result -> {
             queue.endRead();
-            if (!closed) {
-                sendBatches(
-                        queue,
-                        result.getBatchesOrEmpty(),
-                        result instanceof ReadResult.Batches read ? read.appendTimes() : List.of());
-            }
+            sendReadResult(queue, result);
         });
     }
 
@@ -282,16 +277,43 @@ final class Subscription {
         if (sender.isBusy()) {
             // The batch is read again later, so that it holds no memory. The credit bounds how many wait.
             queue.beginRead();
-            sender.awaitCompletion(() -> {
-                queue.endRead();
-                completeSend();
-            });
+            if (queue.isLive()) {
+                sender.awaitReservation(() -> session.getScheduler().awaitLiveCredit(() -> sendReservedBatch(queue)));
+            } else {
+                sender.awaitCompletion(() -> {
+                    queue.endRead();
+                    completeSend();
+                });
+            }
             return;
         }
         ByteBuffer batch = ByteBuffer.allocate(sizeBytes);
         copier.accept(batch);
         queue.recordSent(sizeBytes);
         sender.sendBatch(this, batch.flip(), appendTimeMs);
+    }
+
+    private void sendReservedBatch(SendQueue queue) {
+        LargeBatchSender sender = session.getLargeBatchSender();
+        long readOffset = Math.max(cursorOffset, log.getLogStartOffset());
+        if (closed || readOffset >= log.getLogEndOffset() || isBlockedByFullDisk()) {
+            queue.endRead();
+            sender.releaseReservation(this::completeSend);
+            return;
+        }
+        log.read(readOffset, log.getLogEndOffset(), 1, ReadPriority.REBUILD, result -> {
+            queue.endRead();
+            sender.releaseReservation(() -> sendReadResult(queue, result));
+        });
+    }
+
+    private void sendReadResult(SendQueue queue, ReadResult result) {
+        if (!closed) {
+            sendBatches(
+                    queue,
+                    result.getBatchesOrEmpty(),
+                    result instanceof ReadResult.Batches read ? read.appendTimes() : List.of());
+        }
     }
 
     private void retryRead() {
