@@ -1,0 +1,16 @@
+# Two logs flagged as lost keep a partition offline after a recovery (open)
+
+**Found by** the simulator: seed 110027234 of the [unreleased work](unreleased-work.md), and seed 800012748.
+
+**Symptom.** After `cluster recover`, a partition has no leader although every replica has reported and one holds every record. A
+forced election ends that, and loses nothing in this case.
+
+**Cause.** The recovered controllers need unflagged logs from all replicas but one. In the first seed, an emptied broker had rejoined the
+ISR without learning it, and then a second disk was emptied. In the other, two followers had emptied their logs after a forced election, which
+[now flags them](bug-emptied-followers.md), and had not rejoined yet.
+
+**Not fixed.** The same reports arise if the two flagged replicas were the ISR and lost acknowledged records, and then only an operator may
+elect (R9). Storing the partition's epoch with each flag should decide the first seed, because a log that holds a later epoch has everything that
+was committed before the loss. That needs a new format and a new run of the model of R16, and would not decide the second seed. It was not built.
+
+**Test.** `LostLogRecoveryTest.leaderIsElectedWithoutAnOperator` is expected to fail, and `forcedElectionKeepsEveryRecord` shows the workaround.
