@@ -71,8 +71,8 @@ class RebalancePlannerTest {
         "3, 1, 1, 1332, 98",
         "3, 3, 3, 96, 98",
         "9, 3, 3, 900, 98",
-        "30, 6, 3, 6000, 90",
-        "90, 3, 3, 9720, 85"
+        "30, 6, 3, 6000, 93",
+        "90, 3, 3, 9720, 86"
     })
     void keepsOneLeaderForConsecutivePartitions(
             int brokerCount, int addedCount, int rackCount, int partitionCount, long minPercent) {
@@ -80,8 +80,13 @@ class RebalancePlannerTest {
         createPartitions(partitionCount);
         addBrokers(brokerCount, addedCount, rackCount);
 
+        Map<PartitionId, List<Integer>> withoutPeerLimit = new TreeMap<>(assignments);
+        withoutPeerLimit.putAll(RebalancePlanner.planReassignments(
+                batch.getImage().getBrokers(), assignments, brokerCount + addedCount));
         assignments.putAll(planReassignments());
 
+        assertThat(ReplicaPlacerTest.countLeaderBlocks(List.copyOf(withoutPeerLimit.values())))
+                .isGreaterThanOrEqualTo(partitionCount / 4 * 98L / 100);
         assertThat(ReplicaPlacerTest.countLeaderBlocks(List.copyOf(assignments.values())))
                 .isGreaterThanOrEqualTo(partitionCount / 4 * minPercent / 100);
     }

@@ -15,19 +15,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty broker copies its replicas. */
 final class RebuildScenarioTest {
     private static final int PARTITION_COUNT = 12;
     private static final int BATCH_COUNT = 30;
-    private static final int RECORDS_PER_BATCH = 100;
     private static final int PRODUCER_COUNT = 40;
 
-    @Test
-    void copiesFewPartitionsAtATimeAndContinuesAfterPowerLoss() {
+    private int recordsPerBatch;
+
+    /** The window holds four reads. A batch of 100 records is sent in parts, and meanwhile its log holds no read. */
+    @ParameterizedTest(name = "recordCount={0}")
+    @CsvSource({"20, 4", "100, 5"})
+    void copiesFewPartitionsAtATimeAndContinuesAfterPowerLoss(int recordCount, int maxPartialLogCount) {
+        recordsPerBatch = recordCount;
         ClusterScenario scenario = new ClusterScenario(
                 3, Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)), createSettings(), Map.of());
         scenario.getNode(C).kill();
@@ -36,17 +40,17 @@ final class RebuildScenarioTest {
         KafkaTestClient client = scenario.connectClient(A);
         for (int index = 0; index < PARTITION_COUNT * BATCH_COUNT; index++) {
             assertThat(client.produceBatch(
-                            index % PARTITION_COUNT, KafkaTestClient.createBatch(index, 0, RECORDS_PER_BATCH)))
+                            index % PARTITION_COUNT, KafkaTestClient.createBatch(index, 0, recordsPerBatch)))
                     .startsWith("offset=");
         }
         scenario.cluster.startNode(C);
-        awaitCompleteLogs(scenario, PARTITION_COUNT / 2);
+        awaitCompleteLogs(scenario, PARTITION_COUNT / 2, maxPartialLogCount);
         long completeCount = countCompleteLogs(scenario);
         scenario.getNode(C).losePower();
         scenario.cluster.startNode(C);
         scenario.waitUntil(() -> scenario.findLog(C, Scenario.PARTITION_ID) != null);
         assertThat(countCompleteLogs(scenario)).isBetween(completeCount, PARTITION_COUNT - 1L);
-        awaitCompleteLogs(scenario, PARTITION_COUNT);
+        awaitCompleteLogs(scenario, PARTITION_COUNT, maxPartialLogCount);
         scenario.waitUntil(scenario.cluster::isHealthy);
     }
 
@@ -91,21 +95,21 @@ final class RebuildScenarioTest {
         }
     }
 
-    private static void awaitCompleteLogs(ClusterScenario scenario, int logCount) {
+    private void awaitCompleteLogs(ClusterScenario scenario, int logCount, int maxPartialLogCount) {
         scenario.waitUntil(() -> {
             assertThat(streamDurableOffsets(scenario)
                                     .filter(offset -> offset > 0)
                                     .count()
                             - countCompleteLogs(scenario))
                     .as("partly copied logs")
-                    .isLessThan(PARTITION_COUNT / 2);
+                    .isLessThanOrEqualTo(maxPartialLogCount);
             return countCompleteLogs(scenario) >= logCount;
         });
     }
 
-    private static long countCompleteLogs(ClusterScenario scenario) {
+    private long countCompleteLogs(ClusterScenario scenario) {
         return streamDurableOffsets(scenario)
-                .filter(offset -> offset == BATCH_COUNT * RECORDS_PER_BATCH)
+                .filter(offset -> offset == BATCH_COUNT * recordsPerBatch)
                 .count();
     }
 
