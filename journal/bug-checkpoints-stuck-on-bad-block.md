@@ -12,3 +12,8 @@ stuck checkpoint was rejected, because that turns a delay into a read outage.
 **Test.** `DamagedFileTest`.
 
 **Cost.** None.
+
+**Still open.** Another tester (a model) showed that a bad inode of a directory, or of a manifest, identity or WAL file, still
+disables that broker. Their names are fixed or must be removed, and the kernel refuses both replacement and deletion, so the
+file system needs `fsck`. Continuing with one manifest copy was not tried: recovery tells a torn entry from a lost one by the
+second. `DamagedFileTest.checkpointsContinueWithACorruptInodeOfOneManifestCopy` is the expected failure.

@@ -10,3 +10,6 @@ wrote to that broker.
 **Test.** `LostFileTest.idleLeaderWhoseFileSystemFailsIsReplaced`.
 
 **Cost.** Two file opens every 500 ms.
+
+**Second test.** Another tester (a model) showed the same with a device that hangs. A read that takes more than 2 s now counts as a
+stall too (`ReadRetrierTest`).

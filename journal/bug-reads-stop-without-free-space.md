@@ -10,3 +10,7 @@ disks, the controller failed every broker. A full disk of an idle broker was not
 **Test.** `LostFileTest.brokersWhoseWalHasNoSpaceKeepServingReads`, `idleBrokerNoticesThatItsDiskIsFull`.
 
 **Cost.** One `statvfs` every 500 ms.
+
+**Regression.** Another tester (a model) showed that such a leader then kept its partition while producers only retried, since only a
+new batch requested a hand-over. The leader now requests one while its WAL is stalled on a full disk
+(`LostFileTest.leaderWhoseWalHasNoSpaceHandsOver`).

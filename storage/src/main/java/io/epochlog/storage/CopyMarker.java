@@ -39,9 +39,13 @@ final class CopyMarker {
     }
 
     private static List<String> listMarkers(Disk disk) throws IOException {
-        return disk.listDirectory(DataDirectory.WAL).stream()
-                .map(name -> DataDirectory.WAL + "/" + name)
-                .filter(path -> path.startsWith(PATH_PREFIX))
-                .toList();
+        List<String> paths = new ArrayList<>();
+        for (String name : disk.listDirectory(DataDirectory.WAL)) {
+            String path = DataDirectory.WAL + "/" + name;
+            if (path.startsWith(PATH_PREFIX) && FileIo.isAccessible(disk, path)) {
+                paths.add(path);
+            }
+        }
+        return paths;
     }
 }

@@ -12,6 +12,9 @@ final class LogFileCheck {
     /** Well below the limit on a log's marks. The rest of the log then becomes one mark, which its repair verifies. */
     private static final int MAX_FINDING_COUNT = 256;
 
+    /** Bounds the lookups before a replica joins its ISR. {@link MissingSegmentSearch} covers the older segments. */
+    private static final int RECENT_SEGMENT_COUNT = 16;
+
     private final StoreContext context;
     private final StoreJournal journal;
     private final LogState log;
@@ -56,12 +59,17 @@ final class LogFileCheck {
         segments.stream().filter(Segment::hasExtents).findFirst().ifPresent(newestSegments::add);
         // A repair writes new files inside the log.
         segments.stream().max(Comparator.comparingLong(Segment::fileId)).ifPresent(newestSegments::add);
-        for (Segment segment : newestSegments) {
+        Set<Segment> recentSegments = new LinkedHashSet<>(newestSegments);
+        segments.stream().limit(RECENT_SEGMENT_COUNT).forEach(recentSegments::add);
+        for (Segment segment : recentSegments) {
             SegmentInspector inspector = new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs());
             if (!inspector.hasAllFiles()) {
-                throw new DamagedDataException("path=" + segment.getPath(partitionId) + " is short or lacks an extent");
+                throw new DamagedDataException(
+                        "path=" + segment.getPath(partitionId) + " ends early or lacks an extent");
             }
-            inspector.verifyChunks(segment.endOffset() - 1);
+            if (newestSegments.contains(segment)) {
+                inspector.verifyChunks(segment.endOffset() - 1);
+            }
         }
         for (ProducerRun run : storedLog.listProducerFiles()) {
             run.readVerifiedBlocks(reader.getDisk(), partitionId, Math.max(0, run.blockCount() - 1), 1);

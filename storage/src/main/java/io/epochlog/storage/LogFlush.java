@@ -226,10 +226,10 @@ final class LogFlush {
             if (!MediaErrors.isMediaError(e)) {
                 throw e;
             }
-            LOG.warn(
-                    "Starting a new segment, because path={} cannot be written: {}",
-                    log.segments().getLast().getPath(partitionId),
-                    e.toString());
+            String path = log.segments().getLast().getPath(partitionId);
+            int nextIndex = writeBatches(source, firstIndex, false);
+            LOG.warn("Started a new segment, because path={} cannot be written: {}", path, e.toString());
+            return nextIndex;
         }
         return writeBatches(source, firstIndex, false);
     }

@@ -87,7 +87,8 @@ final class OrphanFiles {
         for (String directory : listDirectories()) {
             if (directory.equals(DataDirectory.LOGS)
                     || (directory.startsWith(Extent.DIRECTORY_PREFIX)
-                            && numericOrder.compare(directory, firstDirectory) >= 0)) {
+                            && numericOrder.compare(directory, firstDirectory) >= 0
+                            && FileIo.isAccessible(disk, directory))) {
                 disk.listDirectory(directory).stream()
                         .map(FILE_NAME::matcher)
                         .filter(name -> name.matches()

@@ -201,10 +201,6 @@ final class RepairScheduler {
         if (brokerIds == null
                 || !journal.isRangeRepairEnabled()
                 || journal.getDiskSpace().isDiskFull()) {
-            if (brokerIds != null) {
-                // Only a follower that fetches learns the log start, which frees its space.
-                releaseWaiter(damage);
-            }
             damage.scheduleRepair(store.loop().getMonotonicMs(), false);
             return;
         }

@@ -46,20 +46,28 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
     }
 
     /**
-     * Returns false if the file is missing or short, or the first or last extent is missing. A truncated segment may need
+     * Returns false if the file is missing or ends early, or the first or last extent is missing. A truncated segment may need
      * neither all of its file nor those extents. A failed lookup is no evidence; reads and the scrub classify such errors.
      */
     boolean hasAllFiles() {
-        if (isFileShorterThan(segment.truncated() ? 1 : segment.sizeBytes())) {
-            return false;
-        }
         ExtentSet extents = new ExtentSet();
         segment.addExtentsTo(extents);
         try {
+            long sizeBytes = FileIo.getFileSize(reader.getDisk(), segment.getPath(partitionId));
+            if (sizeBytes < (segment.truncated() ? 1 : segment.sizeBytes())) {
+                return false;
+            }
+            // A copy that was taken before the segment was sealed can have preallocated zeros in place of the last
+            // chunks.
+            if (sizeBytes > segment.sizeBytes()) {
+                verifyChunks(segment.endOffset() - 1);
+            }
             return segment.truncated()
                     || extents.isEmpty()
                     || (reader.getDisk().exists(Extent.getPath(segment.getFirstExtentId()))
                             && reader.getDisk().exists(Extent.getPath(extents.getLastId())));
+        } catch (DamagedDataException e) {
+            return false;
         } catch (IOException e) {
             return true;
         }

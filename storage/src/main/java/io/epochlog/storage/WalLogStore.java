@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class WalLogStore implements LogStore {
     private static final Logger LOG = LoggerFactory.getLogger(WalLogStore.class);
 
+    /** Reads have a lower priority than WAL writes, so they may take this much longer before they count as a stall. */
+    private static final long READ_STALL_GRACE_MS = 2_000;
+
     private final StoreContext context;
     private final StoreJournal journal;
     private final StoreState state;
@@ -253,7 +256,9 @@ public final class WalLogStore implements LogStore {
         long writeStallMs = isDiskFull()
                 ? Math.min(getWalStallMs(), journal.getDiskSpace().getCheckDelayMs())
                 : Math.max(getWalStallMs(), journal.getRepairs().getReplacementStallMs());
-        return Math.max(Math.max(backlogMs, writeStallMs), directoryMonitor.getFailureDurationMs());
+        long readStallMs = Math.max(
+                directoryMonitor.getFailureDurationMs(), context.disk().getReadStallMs() - READ_STALL_GRACE_MS);
+        return Math.max(Math.max(backlogMs, writeStallMs), readStallMs);
     }
 
     /** Starts to verify the logs' files, to measure the free space, and to restore deleted files. Call it once. */

@@ -13,6 +13,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Damage in extents and their references, and files that cannot be written or opened. */
 final class DamagedFileTest {
@@ -110,6 +112,22 @@ final class DamagedFileTest {
         replicas.evictCaches();
         replicas.unreachableIndexes.addAll(List.of(1, 2));
         replicas.awaitIntactLog(0);
+    }
+
+    /** Such a file can be neither replaced nor deleted, and a checkpoint needs both copies. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void checkpointsContinueWithACorruptInodeOfOneManifestCopy() {
+        StoreFixture fixture = ReplicatedStores.createCheckpointed(1, 10).getStore(0);
+        fixture.disk.corruptInode("manifest.0");
+
+        fixture.restartAfterPowerLoss();
+        long checkpointCount = fixture.getCount("checkpoints");
+        fixture.simulation.runForMs(10_000);
+
+        assertThat(fixture.getCount("checkpoints") > checkpointCount)
+                .as("hasCheckpoint")
+                .isTrue();
     }
 
     @Test

@@ -231,6 +231,11 @@ public final class SimulatedDisk implements Disk {
         return path.isEmpty() || tree.getEntries().containsKey(path);
     }
 
+    @Override
+    public long getReadStallMs() {
+        return 0;
+    }
+
     /** A logical time, which only {@link #restoreSnapshot} advances. */
     @Override
     public long getCreationTimeMs(String path) {
@@ -267,6 +272,7 @@ public final class SimulatedDisk implements Disk {
             throw new NoSuchFileException(source);
         }
         requireDirectory(DirectoryTree.getParent(target));
+        checkInode(target);
         countOperation();
         tree.moveInode(inode, source, target);
         recomputeUsedBytes();

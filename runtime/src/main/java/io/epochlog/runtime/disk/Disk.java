@@ -69,6 +69,9 @@ public interface Disk {
     /** Returns how many files a caller may keep open only to avoid opening them again. */
     int getMaxIdleFileCount();
 
+    /** Returns how long the oldest read in progress has taken, or 0. It does not block. */
+    long getReadStallMs();
+
     long getUsableBytes() throws IOException;
 
     long getTotalBytes() throws IOException;

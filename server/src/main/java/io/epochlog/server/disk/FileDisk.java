@@ -194,6 +194,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public long getReadStallMs() {
+        return retrier.getStallMs(System.nanoTime());
+    }
+
+    @Override
     public long getUsableBytes() throws IOException {
         return fileStore.getUsableSpace();
     }

@@ -3,6 +3,8 @@ package io.epochlog.server.disk;
 import io.epochlog.runtime.disk.MediaErrors;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -14,6 +16,7 @@ final class ReadRetrier {
     private static final int MAX_RETRY_COUNT = 10;
     private static final long SUSPENSION_NANOS = Duration.ofMinutes(1).toNanos();
 
+    private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
     private volatile long suspensionEndNanos = System.nanoTime();
 
     /** An operation without side effects on the disk. */
@@ -24,7 +27,7 @@ final class ReadRetrier {
     <T> T runWithRetries(Read<T> read) throws IOException {
         for (int retryCount = 0; ; retryCount++) {
             try {
-                return read.run();
+                return runAttempt(read);
             } catch (IOException e) {
                 if (!MediaErrors.isMediaError(e) || System.nanoTime() - suspensionEndNanos < 0) {
                     throw e;
@@ -35,6 +38,23 @@ final class ReadRetrier {
                 }
                 LockSupport.parkNanos(FIRST_DELAY_NANOS << retryCount);
             }
+        }
+    }
+
+    /** Returns the age of the oldest attempt in progress at {@code nowNanos}, or 0. */
+    long getStallMs(long nowNanos) {
+        return startNanosByThread.values().stream()
+                .mapToLong(startNanos -> Math.max(0, nowNanos - startNanos) / 1_000_000)
+                .max()
+                .orElse(0);
+    }
+
+    private <T> T runAttempt(Read<T> read) throws IOException {
+        startNanosByThread.put(Thread.currentThread(), System.nanoTime());
+        try {
+            return read.run();
+        } finally {
+            startNanosByThread.remove(Thread.currentThread());
         }
     }
 }

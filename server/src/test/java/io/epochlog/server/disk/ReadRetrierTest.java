@@ -29,6 +29,14 @@ final class ReadRetrierTest {
         assertThatIOException().isThrownBy(() -> countAttempts(1, "Too many open files"));
     }
 
+    @Test
+    void onlyAReadInProgressCountsAsStalled() throws IOException {
+        long delayNanos = 3_000_000_000L;
+        assertThat(retrier.<Long>runWithRetries(() -> retrier.getStallMs(System.nanoTime() + delayNanos)))
+                .isGreaterThanOrEqualTo(3_000);
+        assertThat(retrier.getStallMs(System.nanoTime() + delayNanos)).isZero();
+    }
+
     private int countAttempts(int failureCount, String message) throws IOException {
         attemptCount = 0;
         return retrier.runWithRetries(() -> {

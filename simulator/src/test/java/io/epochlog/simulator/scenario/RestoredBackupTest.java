@@ -12,27 +12,41 @@ import io.epochlog.storage.AdoptionSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A broker whose directory was copied file by file while it ran is in sync only once it holds the records. */
 final class RestoredBackupTest {
     private static final NodeSettings DEFAULTS = NodeSettings.FIXED_LEADERS;
 
-    private final ClusterScenario scenario = new ClusterScenario(
-            3,
-            List.of(List.of(A, B, C)),
-            new NodeSettings(
-                    DEFAULTS.storage().withSegmentSizes(1 << 20, 1024).withAdoption(AdoptionSettings.TINY),
-                    DEFAULTS.replication(),
-                    DEFAULTS.kafkaApi(),
-                    DEFAULTS.controller(),
-                    DEFAULTS.raft()),
-            Map.of());
-    private final SimulatedDisk disk = scenario.getNode(B).getDisk();
+    private ClusterScenario scenario;
+    private SimulatedDisk disk;
+
+    @BeforeEach
+    void startCluster() {
+        startCluster(1 << 20);
+    }
+
+    private void startCluster(int segmentBytes) {
+        scenario = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(
+                        DEFAULTS.storage().withSegmentSizes(segmentBytes, 1024).withAdoption(AdoptionSettings.TINY),
+                        DEFAULTS.replication(),
+                        DEFAULTS.kafkaApi(),
+                        DEFAULTS.controller(),
+                        DEFAULTS.raft()),
+                Map.of());
+        disk = scenario.getNode(B).getDisk();
+    }
 
     /** The WAL is current and the backup has no copy marker, so only the newest files show the restore. */
     @ParameterizedTest
@@ -78,6 +92,60 @@ final class RestoredBackupTest {
         assertReplicaIsCompleteWhenItJoins();
     }
 
+    /** A restore over the existing files keeps their copy marker. */
+    @Test
+    void segmentThatWasCopiedBeforeItWasSealedIsRepairedBeforeTheReplicaJoins() throws IOException {
+        startCluster(16 * 1024);
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        String path = disk.listFiles("logs/" + Scenario.PARTITION_ID).stream()
+                .filter(candidate -> candidate.endsWith(".segment"))
+                .sorted(Comparator.comparingInt(String::length))
+                .toList()
+                .reversed()
+                .get(3);
+        try (DiskFile file = disk.open(path)) {
+            file.write(ByteBuffer.allocate(4 * Disk.BLOCK_SIZE), file.getSize() - Disk.BLOCK_SIZE);
+        }
+
+        assertReplicaIsCompleteWhenItJoins();
+    }
+
+    /** Marker, WAL position, sizes and last chunks are all right, so only a read or the scrub finds the hole. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void holeAfterARestoreOverTheExistingFilesIsFoundBeforeTheReplicaJoins() throws IOException {
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        eraseSecondChunk(disk);
+
+        awaitRestoredMember();
+
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_repairs_total") > 0)
+                .as("isRepaired")
+                .isTrue();
+    }
+
+    @Test
+    void replicaWithAFullDiskStaysOutOfTheIsrUntilItIsRepaired() throws IOException {
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        disk.restoreSnapshot(disk.captureSnapshot());
+        eraseSecondChunk(disk);
+        disk.setCapacityBytes(disk.getUsedBytes() + 60_000);
+
+        scenario.startBrokers(B);
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.getBroker(B).node().getStore().isDiskFull()).isTrue();
+        assertThat(isRestoredBrokerInSync()).isFalse();
+        disk.setCapacityBytes(1 << 30);
+        assertReplicaIsCompleteWhenItJoins();
+    }
+
     @Test
     void replicaJoinsIfNoReplicaHasTheMissingRecords() {
         commitBatches(50);
@@ -93,11 +161,19 @@ final class RestoredBackupTest {
         scenario.commitRecords(scenario.getLeaderId(), 10);
     }
 
-    private void assertReplicaIsCompleteWhenItJoins() {
-        scenario.startBrokers(B);
-        scenario.waitUntil(() -> scenario.getState()
+    private boolean isRestoredBrokerInSync() {
+        return scenario.getState()
                 .isr()
-                .contains(scenario.getBroker(B).node().getController().getIdentity()));
+                .contains(scenario.getBroker(B).node().getController().getIdentity());
+    }
+
+    private void awaitRestoredMember() {
+        scenario.startBrokers(B);
+        scenario.waitUntil(this::isRestoredBrokerInSync);
+    }
+
+    private void assertReplicaIsCompleteWhenItJoins() {
+        awaitRestoredMember();
         scenario.getNode(A).kill();
 
         assertThat(scenario.readBatches(B)).hasSize(100);
