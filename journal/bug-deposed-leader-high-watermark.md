@@ -1,17 +1,17 @@
-# A cut-off leader states an old high watermark for up to a second (open)
+# A cut-off leader stated an old high watermark
 
 **Found by** an independent tester (a model), as a variant of D13.
 
 **Symptom.** The successor had reported 11, the old leader still reported 10, and `kcat -e` ended one record early.
 
-**Cause.** The election follows 1 s of silence, and the old leader serves for 2 s. Fetch confirms the leadership only for errors.
+**Cause.** The election follows 1 s of silence, and the old leader serves for 2 s. Fetch confirmed the leadership only for errors.
 
-**Fix.** None yet. ListOffsets is confirmed, so a client that needs the end should ask for the latest offset.
+**Fix.** Once the controller has not confirmed the broker for 800 ms, every Fetch confirms the leadership first.
 
-**Test.** `ConsumerHazardsTest.deposedLeaderReportsNoEndOfTheLog` is expected to fail.
+**Test.** `ConsumerHazardsTest.failedLeaderReportsNoEndOfTheLog`.
 
-**Cost.** None.
+**Cost.** Without a controller, each Fetch takes one more round trip, to the ISR.
 
-**Attempts and remainder.** Considered, not built. A lease shorter than the failure timeout depends on clocks, and ends reads
-without a quorum. Confirming only a cursor's first Fetch misses a reader that reaches the end later. Confirming every Fetch is
-exact, and adds a round trip to the ISR to each; that is the fix left to try.
+**Attempts and remainder.** Still open: a leader that is cut off just as a reassignment removes it can state its old value for
+those 800 ms, and so can one under a shorter broker timeout. `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` is
+expected to fail. Confirming every Fetch would be exact, and adds that round trip always; it is left to try.

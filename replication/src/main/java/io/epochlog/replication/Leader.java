@@ -29,6 +29,9 @@ final class Leader implements Role, PartitionLeader {
     /** Metadata usually follows a follower's news within this time, and lets the refusals name the new leader. */
     private static final long FENCING_DELAY_MS = 20;
 
+    /** Less than the default silence after which the controller fails a broker. */
+    private static final long RECENT_CONFIRMATION_MS = 800;
+
     private static final long EPOCH_REQUEST_INTERVAL_MS = 1_000;
     private static final long REPAIR_TIMEOUT_MS = 5_000;
     private static final LeaderListener[] NO_LISTENERS = {};
@@ -110,6 +113,12 @@ final class Leader implements Role, PartitionLeader {
     @Override
     public boolean isHighWatermarkCurrent() {
         return log.getHighWatermark() >= epochStartOffset;
+    }
+
+    @Override
+    public boolean isRecentlyConfirmed() {
+        return context.getLoop().getMonotonicMs() - context.controller().getLastConfirmationMs()
+                < RECENT_CONFIRMATION_MS;
     }
 
     @Override

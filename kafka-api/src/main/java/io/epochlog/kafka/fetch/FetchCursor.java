@@ -194,6 +194,24 @@ final class FetchCursor extends FetchResult implements LeaderListener {
             awaitHighWatermark(checkedLeader, barrier, divergedPositions);
             return;
         }
+        if (checkedLeader.isRecentlyConfirmed()) {
+            checkDivergence(checkedLeader, barrier, divergedPositions);
+            return;
+        }
+        // R10: a successor may have raised the high watermark.
+        barrier.addPart();
+        checkedLeader.confirmLeadership(confirmed -> {
+            if (confirmed) {
+                checkDivergence(checkedLeader, barrier, divergedPositions);
+            } else {
+                refuseAsNotServing();
+            }
+            barrier.completePart();
+        });
+    }
+
+    private void checkDivergence(
+            PartitionLeader checkedLeader, CompletionBarrier barrier, DivergedPositions divergedPositions) {
         gaps = checkedLeader.getGaps();
         if (lastFetchedEpoch < 0) {
             withholdIfDiverged(checkedLeader, divergedPositions);

@@ -149,13 +149,27 @@ final class ConsumerHazardsTest {
     }
 
     @Test
+    void failedLeaderReportsNoEndOfTheLog() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 10);
+        scenario.partitionNode(A, scenario.cluster.listNodeIds());
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 1);
+        assertThat(scenario.connectClient(A).fetchRecords(10, -1))
+                .isIn("NOT_LEADER_OR_FOLLOWER", KafkaTestClient.DISCONNECTED);
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void deposedLeaderReportsNoEndOfTheLog() {
+    void leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog() {
         String result = Scenario.runSetUp(() -> {
-            ClusterScenario scenario = new ClusterScenario();
+            ScriptedScenario scenario = new ScriptedScenario();
+            scenario.startBrokers(A, B, C);
+            scenario.electLeader(1, A, B, C);
             scenario.commitRecords(A, 10);
-            scenario.partitionNode(A, scenario.cluster.listNodeIds());
-            scenario.awaitLeader(2, B);
+            List.of(B, C).forEach(peerId -> scenario.simulation.getNetwork().partition(A, peerId));
+            scenario.controller.holdMetadata(A);
+            scenario.electLeader(2, B, C);
             scenario.commitRecords(B, 1);
             return scenario.connectClient(A).fetchRecords(10, -1);
         });
