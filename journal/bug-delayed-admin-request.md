@@ -15,6 +15,7 @@ change that another connection made since. Requests of closed connections are no
 **Cost.** A fresh request on an old connection looks the same, and gets one `NOT_CONTROLLER`. A request with several changes takes one more
 round trip. Feature version 3 replicates the changes.
 
-**Attempts and remainder.** Waiting for a FIN does not help with librdkafka. A connection's last response proves nothing about a pipelined
+**Attempts and remainder.** Closing the connection made the admin client of kafka-python unusable, so its index is renewed instead.
+Waiting for a FIN does not help with librdkafka. A connection's last response proves nothing about a pipelined
 request. Not covered: a late request that conflicts with no change (such as DeleteRecords to the high watermark), a setting sent before its
 topic first existed, and the requests that group coordinators execute.

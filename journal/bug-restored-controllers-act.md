@@ -14,4 +14,5 @@ members needs a majority of its brokers. A broker drops its producer IDs at a ne
 `FeatureUpgradeTest.backupFromBeforeFinalizationDoesNotActWithOnlyAnEmptiedBroker`. The simulator now restores any backup.
 
 **Cost.** After a total outage, a partition of four or more replicas waits while two are down. If a leader fails while all controllers are
-down, its failover takes 2 s longer. One record of feature version 3.
+down, its failover takes 2 s longer,
+or, with an ISR of two, waits until it returns or is declared lost. One record of feature version 3.

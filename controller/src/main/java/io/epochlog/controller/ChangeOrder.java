@@ -117,13 +117,21 @@ final class ChangeOrder {
     private void addChange(String resource, Object value) {
         UUID valueHash = computeHash(value.toString());
         ControllerRecord.AddChange concurrent = findConcurrentChange(resource);
-        if (concurrent != null && !concurrent.valueHash().equals(valueHash)) {
+        if (concurrent != null
+                && !concurrent.valueHash().equals(valueHash)
+                && !(origin != null
+                        && origin.overridesSameClient()
+                        && origin.clientHash() == concurrent.clientHash())) {
             throw createConflict(resource);
         }
         // Repeating another connection's value does not entitle this connection's next request to replace it.
         long connectionId = origin == null || concurrent != null ? RecentChanges.NO_CONNECTION : origin.connectionId();
         records.add(new ControllerRecord.AddChange(
-                computeHash(resource), valueHash, connectionId, state.getImage().getIndex()));
+                computeHash(resource),
+                valueHash,
+                connectionId,
+                origin == null ? 0 : origin.clientHash(),
+                state.getImage().getIndex()));
     }
 
     private ControllerRecord.@Nullable AddChange findConcurrentChange(String resource) {

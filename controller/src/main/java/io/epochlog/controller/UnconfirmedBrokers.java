@@ -48,17 +48,14 @@ final class UnconfirmedBrokers {
 
     /**
      * Returns whether a clean election must not take place. An unconfirmed leader can have removed a member before the others
-     * learned of that, so two live members compare their positions in a recovery election instead.
+     * learned of that, so the replicas compare their positions in a recovery election instead.
      */
     static boolean preventsCleanElection(ControllerState state, PartitionId partitionId, PartitionState partition) {
         BrokerIncarnation leader = partition.leader();
         return hasUnconfirmedMember(state, partition)
                 && (!listAwaitedReplicas(state, partitionId).isEmpty()
-                        || ((leader == null || state.getUnconfirmedBrokerIds().contains(leader.brokerId()))
-                                && partition.isr().stream()
-                                                .filter(state.getImage()::isLive)
-                                                .count()
-                                        >= 2));
+                        || leader == null
+                        || state.getUnconfirmedBrokerIds().contains(leader.brokerId()));
     }
 
     void recordRestart(WriteBatch batch) {

@@ -193,7 +193,11 @@ public final class ControllerClient implements ControllerChannel {
             long timeoutMs,
             Consumer<ControllerReply> callback) {
         RequestOrigin uniqueOrigin = new RequestOrigin(
-                processId.getLeastSignificantBits() + origin.connectionId(), origin.imageIndex(), origin.checkOnly());
+                processId.getLeastSignificantBits() + origin.connectionId(),
+                origin.imageIndex(),
+                origin.checkOnly(),
+                origin.clientHash(),
+                origin.overridesSameClient());
         BrokerMessage.Request message = requests.addRequest(request, uniqueOrigin, isAbandoned, timeoutMs, callback);
         if (!isAbandoned.getAsBoolean()) {
             transmitRequest(message);

@@ -54,7 +54,7 @@ public sealed interface ControllerRecord {
      */
     @WireTag(300)
     @Since(3)
-    record AddChange(UUID resourceHash, UUID valueHash, long connectionId, long previousIndex)
+    record AddChange(UUID resourceHash, UUID valueHash, long connectionId, int clientHash, long previousIndex)
             implements ControllerRecord {}
 
     /** Like {@link AddChange}, for changes whose resources are unknown. */

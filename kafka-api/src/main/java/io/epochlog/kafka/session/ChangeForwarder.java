@@ -8,6 +8,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.RequestOrigin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -16,12 +17,15 @@ import java.util.function.Consumer;
  * a client that still waits can repeat the request on a new one, and one that gave up does not. Confined to the state thread.
  */
 public final class ChangeForwarder {
+    private static final long DISCONNECT_WAIT_MS = 2_000;
+
     private final Exchange exchange;
     private final Session session;
     private final BrokerContext context;
     private final long deadlineMs;
     private final List<Change> unsentChanges = new ArrayList<>();
     private boolean conflicting;
+    private boolean overridesSameClient;
 
     /** A {@code clientTimeoutMs} that is not positive selects the default. */
     public ChangeForwarder(Exchange exchange, int clientTimeoutMs) {
@@ -50,19 +54,44 @@ public final class ChangeForwarder {
         unsentChanges.add(new Change(request, callback));
     }
 
-    /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
     private void flushChanges() {
         List<Change> changes = List.copyOf(unsentChanges);
         unsentChanges.clear();
+        checkChanges(changes);
+    }
+
+    /**
+     * kafka-python sends settings and ACLs over any of its connections, so its own changes conflict, and it repeats none. It
+     * disconnects when a request times out, so such a request is executed if the connection stays open.
+     */
+    private boolean canAwaitDisconnect(List<Change> changes) {
+        return isKafkaPython()
+                && !overridesSameClient
+                && changes.stream()
+                        .map(Change::request)
+                        .allMatch(request -> request instanceof ControllerRequest.AlterTopicSettings
+                                || request instanceof ControllerRequest.AlterAcls);
+    }
+
+    /** Only its first connection sends ApiVersions, which has the software name. */
+    private boolean isKafkaPython() {
+        return String.valueOf(session.getClientId()).startsWith("kafka-python");
+    }
+
+    /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
+    private void checkChanges(List<Change> changes) {
         List<ControllerReply> failures = new ArrayList<>();
-        CompletionBarrier checks = new CompletionBarrier(() -> changes.forEach(change -> {
+        CompletionBarrier checks = new CompletionBarrier(() -> {
             if (failures.isEmpty()) {
-                sendRequest(change.request(), false, reply -> completeChange(change, reply));
+                changes.forEach(change -> sendRequest(change.request(), false, reply -> completeChange(change, reply)));
+            } else if (isConflict(failures.getFirst()) && canAwaitDisconnect(changes)) {
+                overridesSameClient = true;
+                context.getLoop().scheduleMs(DISCONNECT_WAIT_MS, () -> checkChanges(changes));
             } else {
-                completeChange(change, failures.getFirst());
+                changes.forEach(change -> completeChange(change, failures.getFirst()));
             }
-        }));
-        if (changes.size() > 1) {
+        });
+        if (changes.size() > 1 || canAwaitDisconnect(changes)) {
             for (Change change : changes) {
                 checks.addPart();
                 sendRequest(change.request(), true, reply -> {
@@ -80,21 +109,37 @@ public final class ChangeForwarder {
         context.controller()
                 .sendClientChange(
                         request,
-                        new RequestOrigin(session.getConnectionId(), session.getInitialImageIndex(), checkOnly),
+                        new RequestOrigin(
+                                session.getConnectionId(),
+                                session.getInitialImageIndex(),
+                                checkOnly,
+                                Objects.hash(session.getClientAddress().getHostAddress(), session.getClientId()),
+                                overridesSameClient),
                         session::isClosed,
                         Math.max(1, deadlineMs - context.getLoop().getMonotonicMs()),
                         callback);
     }
 
-    private void completeChange(Change change, ControllerReply reply) {
-        conflicting |= reply instanceof ControllerReply.Failure failure
+    private static boolean isConflict(ControllerReply reply) {
+        return reply instanceof ControllerReply.Failure failure
                 && failure.error() == ControllerError.CONFLICTING_CHANGE;
+    }
+
+    private void completeChange(Change change, ControllerReply reply) {
+        conflicting |= isConflict(reply);
         // The Java client repeats every request after a disconnect, but only some after an error.
         if (conflicting && session.isJavaClient()) {
             session.closeConnection();
         }
         change.callback().accept(reply);
-        if (conflicting && exchange.isCompleted()) {
+        if (!exchange.isCompleted()) {
+            return;
+        }
+        // The admin client of kafka-python is synchronous. After a close it discards the response, and does not
+        // reconnect.
+        if (isKafkaPython()) {
+            session.renewInitialImageIndex();
+        } else if (conflicting) {
             session.closeConnection();
         }
     }

@@ -7,5 +7,8 @@ package io.epochlog.metadata.control;
  * @param connectionId differs between all connections of all brokers
  * @param imageIndex an index that was committed before the client sent any request on the connection
  * @param checkOnly whether the controller is only to check for conflicts, and answers {@code Success} if there is none
+ * @param clientHash a hash of the client's address and {@code client.id}
+ * @param overridesSameClient whether the request may replace a value that another connection with {@code clientHash} has set
  */
-public record RequestOrigin(long connectionId, long imageIndex, boolean checkOnly) {}
+public record RequestOrigin(
+        long connectionId, long imageIndex, boolean checkOnly, int clientHash, boolean overridesSameClient) {}

@@ -5,13 +5,20 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.session.ClientConnection;
+import io.epochlog.kafka.session.ClientSession;
+import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.wire.EncodedRequest;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
 
 /** Administrative requests that reach a broker or the controller after their client gave up. */
@@ -74,5 +81,56 @@ final class DelayedAdminRequestTest {
         scenario.runForMs(1_000);
         assertThat(channel.getImageIndexForNewConnection())
                 .isEqualTo(channel.getImage().getIndex());
+    }
+
+    @Test
+    void kafkaPythonRepeatsRefusedDeletionOnTheSameConnection() {
+        RecordingConnection connection = new RecordingConnection();
+        ClientSession session = scenario.getBroker(A).node().openSession(connection);
+        scenario.callController(
+                B,
+                new ControllerRequest.CreateTopic(
+                        NEW_PARTITION_ID.topicId(), "newer", 1, 3, List.of(), Map.of(), false));
+        ApiMessage deletion = new DeleteTopicsRequestData().setTopicNames(List.of(Scenario.TOPIC_NAME, "newer"));
+
+        sendAsKafkaPython(session, deletion);
+        assertThat(scenario.getImage().getTopics()).hasSize(2);
+        assertThat(connection.responseCount).isEqualTo(1);
+        assertThat(connection.closed).isFalse();
+
+        sendAsKafkaPython(session, deletion);
+        assertThat(scenario.getImage().getTopics()).isEmpty();
+    }
+
+    private void sendAsKafkaPython(ClientSession session, ApiMessage request) {
+        scenario.getBroker(A)
+                .runtime()
+                .loop()
+                .execute(session.decodeRequest(EncodedRequest.encodeRequest(request, 1, "kafka-python-2.3.0", 0)
+                        .payload()));
+        scenario.runForMs(1_000);
+    }
+
+    private static final class RecordingConnection implements ClientConnection {
+        private int responseCount;
+        private boolean closed;
+
+        @Override
+        public InetAddress getClientAddress() {
+            return InetAddress.getLoopbackAddress();
+        }
+
+        @Override
+        public void send(ResponseFrame frame) {
+            responseCount++;
+        }
+
+        @Override
+        public void setReadingPaused(boolean paused) {}
+
+        @Override
+        public void close() {
+            closed = true;
+        }
     }
 }
