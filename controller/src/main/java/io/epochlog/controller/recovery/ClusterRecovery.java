@@ -120,8 +120,8 @@ public final class ClusterRecovery {
                     .entrySet()
                     .removeIf(node -> endpoints.containsKey(node.getKey()) || queriedNodes.contains(node));
             if (remainingNodes.isEmpty()) {
-                checkMajority("answered with a copy of the metadata");
-                collectPromises();
+                checkMajority(storedImages.keySet(), "answered with a copy of the metadata");
+                persistPreviousGeneration(selectGeneration());
             } else {
                 discoverBrokers(remainingNodes);
             }
@@ -148,9 +148,19 @@ public final class ClusterRecovery {
         return generation;
     }
 
+    /**
+     * A majority must know {@code generation - 1} before any broker promises {@code generation}. Otherwise interrupted runs
+     * could raise one broker above the generation of a later run without it, and that broker would halt the controllers.
+     */
+    private void persistPreviousGeneration(int generation) {
+        queryNodes(endpoints, new RecoveryMessage.Query(generation - 1, false), answers -> {
+            checkMajority(answers.keySet(), "persisted generation=" + (generation - 1));
+            collectPromises(generation);
+        });
+    }
+
     /** A broker that has promised takes no further change from the old controllers, so none can become stable unseen. */
-    private void collectPromises() {
-        int generation = selectGeneration();
+    private void collectPromises(int generation) {
         queryNodes(endpoints, new RecoveryMessage.Query(generation, false), answers -> {
             answers.values().removeIf(answer -> !answer.promised());
             if (answers.isEmpty()) {
@@ -159,7 +169,7 @@ public final class ClusterRecovery {
             }
             storedImages.clear();
             storedImages.putAll(answers);
-            checkMajority("persisted generation=" + generation);
+            checkMajority(storedImages.keySet(), "persisted generation=" + generation);
             fetchImage(
                     generation,
                     selectNewest().getKey(),
@@ -237,7 +247,7 @@ public final class ClusterRecovery {
         });
     }
 
-    private void checkMajority(String action) {
+    private void checkMajority(Set<Integer> answeredIds, String action) {
         Set<Integer> brokerIds = selectNewest().getValue().brokerEndpoints().keySet();
         if (!brokerIds.containsAll(options.lostBrokerIds())) {
             throw new OperatorException(
@@ -248,20 +258,20 @@ public final class ClusterRecovery {
                 .quorum()
                 .withDefaultMembers(List.copyOf(brokerIds))
                 .removeMembers(options.lostBrokerIds()::contains);
-        if (!quorum.hasMajority(storedImages::containsKey)) {
+        if (!quorum.hasMajority(answeredIds::contains)) {
             throw new OperatorException(
                     "a recovery needs a majority of brokers " + quorum.listBrokerIds() + ", but only "
-                            + storedImages.keySet() + " " + action
+                            + answeredIds + " " + action
                             + ". Start the others or, if their disks are lost, name them with --lost-brokers; then run the command again");
         }
         // Two brokers can have acknowledged records on their own, after the others were declared lost.
         List<Integer> silentIds = quorum.listBrokerIds().stream()
-                .filter(brokerId -> !storedImages.containsKey(brokerId) && !emptyBrokerIds.contains(brokerId))
+                .filter(brokerId -> !answeredIds.contains(brokerId) && !emptyBrokerIds.contains(brokerId))
                 .toList();
         if (silentIds.size() >= 2) {
             throw new OperatorException(
                     "brokers " + silentIds + " did not answer, and may have newer metadata than brokers "
-                            + storedImages.keySet()
+                            + answeredIds
                             + ". Start them or, if their disks are lost, name them with --lost-brokers; then run the command again");
         }
     }

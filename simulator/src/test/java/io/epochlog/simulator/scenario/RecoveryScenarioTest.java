@@ -595,6 +595,33 @@ final class RecoveryScenarioTest {
         assertThat(scenario.getState().getFinalReplicas()).containsExactly(A, B, C, D);
     }
 
+    /** The delays interrupt each query of the command. The first query waits 300 ms for the powered-off controllers. */
+    @ParameterizedTest(name = "killDelayMs={0}")
+    @ValueSource(ints = {100, 320, 340, 360, 380, 400})
+    void brokerThatOnlyInterruptedRecoveriesReachedAcceptsTheSuccessfulOne(int killDelayMs) {
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(2_000);
+        scenario.simulation.getNetwork().setDelayNanos(9_000_000, 10_000_000);
+        scenario.cluster.restoreControllers(Map.of());
+        for (int attemptIndex = 0; attemptIndex < 3; attemptIndex++) {
+            CompletableFuture<ClusterRecovery.Result> attempt = scenario.cluster.startRecovery(100, Set.of(), 300);
+            scenario.runForMs(killDelayMs);
+            killNodes(List.of(A, B));
+            scenario.waitUntil(attempt::isDone);
+            startNodes(List.of(A, B));
+            scenario.runForMs(500);
+        }
+        scenario.getNode(C).kill();
+        recoverCluster();
+
+        scenario.cluster.startNode(C);
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.cluster.findInactiveReason()).isNull();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
     @Test
     void interruptedRecoveryIsRepeatedOnAnyController() {
         scenario.commitRecords(A, 10);
