@@ -16,6 +16,8 @@ change that another connection made since. Requests of closed connections are no
 round trip. Feature version 3 replicates the changes.
 
 **Attempts and remainder.** Closing the connection made the admin client of kafka-python unusable, so its index is renewed instead.
+It also had 9 of 20 consecutive setting changes refused, because it picks a random connection. Its own settings and ACLs now wait 2 s for a
+disconnect instead; `kafkaPythonWhoseDisconnectIsDelayedDoesNotReplaceItsLaterSetting` is expected to fail.
 Waiting for a FIN does not help with librdkafka. A connection's last response proves nothing about a pipelined
 request. Not covered: a late request that conflicts with no change (such as DeleteRecords to the high watermark), a setting sent before its
 topic first existed, and the requests that group coordinators execute.

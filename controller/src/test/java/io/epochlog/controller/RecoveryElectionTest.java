@@ -144,6 +144,22 @@ class RecoveryElectionTest {
         waitForLeader(3);
     }
 
+    /** The log may be a backup, after which A replaced B with C in the ISR. */
+    @Test
+    void electsNoMemberCleanlyIfTheLeaderIsSilentSinceAllControllersRestarted() {
+        removeCFromIsr();
+        cluster.getBroker(1).changesIsr = false;
+        cluster.startBrokers(3);
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        cluster.getBroker(1).node.kill();
+        TestCluster.CONTROLLER_IDS.forEach(cluster::startController);
+        cluster.waitUntil(() -> !cluster.isLive(1));
+        assertStaysOffline();
+
+        declareLost(1);
+        cluster.waitUntil(() -> getState().leader() != null);
+    }
+
     @Test
     void countsLostIncarnationAsEmptyReport() {
         assertThat(cluster.getError(new ControllerRequest.DeclareLost(new BrokerIncarnation(3, 1))))

@@ -17,9 +17,13 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Administrative requests that reach a broker or the controller after their client gave up. */
 final class DelayedAdminRequestTest {
@@ -100,6 +104,46 @@ final class DelayedAdminRequestTest {
 
         sendAsKafkaPython(session, deletion);
         assertThat(scenario.getImage().getTopics()).isEmpty();
+    }
+
+    @Test
+    void kafkaPythonReplacesItsOwnSettingOverAnOlderConnection() {
+        assertThat(sendSettingOverOlderConnection(60_000)).isEqualTo(1_000);
+    }
+
+    @Test
+    void kafkaPythonThatDisconnectsDoesNotReplaceItsLaterSetting() {
+        assertThat(sendSettingOverOlderConnection(1_500)).isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void kafkaPythonWhoseDisconnectIsDelayedDoesNotReplaceItsLaterSetting() {
+        assertThat(sendSettingOverOlderConnection(3_000)).isEqualTo(-1);
+    }
+
+    /** Returns the resulting {@code retention.ms}. */
+    private long sendSettingOverOlderConnection(long disconnectDelayMs) {
+        ClientSession olderSession = scenario.getBroker(A).node().openSession(new RecordingConnection());
+        sendAsKafkaPython(
+                scenario.getBroker(A).node().openSession(new RecordingConnection()), createRetentionChange("-1"));
+        scenario.getBroker(A).runtime().loop().scheduleMs(disconnectDelayMs, olderSession::handleClose);
+        sendAsKafkaPython(olderSession, createRetentionChange("1000"));
+        scenario.runForMs(5_000);
+        return scenario.getImage().findTopic(Scenario.TOPIC_ID).config().getRetentionMs();
+    }
+
+    private static ApiMessage createRetentionChange(String retentionMs) {
+        var resource = new AlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName(Scenario.TOPIC_NAME);
+        resource.configs()
+                .add(new AlterConfigsRequestData.AlterableConfig()
+                        .setName("retention.ms")
+                        .setValue(retentionMs));
+        var request = new AlterConfigsRequestData();
+        request.resources().add(resource);
+        return request;
     }
 
     private void sendAsKafkaPython(ClientSession session, ApiMessage request) {
