@@ -9,6 +9,6 @@
 **Fix.** Brokers check the path with each write and every 500 ms. If all brokers are named as lost, the recovery uses the controller's
 image.
 
-**Test.** `RecoveryScenarioTest.deletedCopiesOfTheMetadataAreRewritten` and `controllersKeepTheirMetadataIfAllBrokersAreLost`.
+**Test.** `DeletedMetadataFileTest.deletedCopiesOfTheMetadataAreRewritten` and `RecoveryScenarioTest.controllersKeepTheirMetadataIfAllBrokersAreLost`.
 
 **Cost.** Two more opens per metadata write, and two a second.

@@ -549,21 +549,6 @@ final class RecoveryScenarioTest {
     }
 
     @Test
-    void deletedCopiesOfTheMetadataAreRewritten() throws IOException {
-        scenario.commitRecords(A, 10);
-        scenario.runForMs(2_000);
-        for (int brokerId : List.of(A, B, C)) {
-            scenario.getBroker(brokerId).runtime().disk().delete("metadata/image");
-        }
-        scenario.runForMs(1_000);
-        killNodes(scenario.cluster.listNodeIds());
-        startNodes(scenario.cluster.listNodeIds());
-
-        scenario.waitUntil(scenario.cluster::isHealthy);
-        scenario.awaitLog("1:[0,10)", A, B, C);
-    }
-
-    @Test
     void controllersKeepTheirMetadataIfAllBrokersAreLost() {
         scenario.runForMs(2_000);
         killNodes(scenario.cluster.listNodeIds());
