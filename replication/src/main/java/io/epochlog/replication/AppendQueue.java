@@ -234,7 +234,7 @@ final class AppendQueue {
     }
 
     /** P5: asks for a leader whose disk has space. */
-    private void requestHandOver() {
+    void requestHandOver() {
         long nowMs = context.clock().getActiveMs();
         if (nowMs >= nextHandOverMs) {
             nextHandOverMs = nowMs + HAND_OVER_INTERVAL_MS;

@@ -409,6 +409,12 @@ final class Leader implements Role, PartitionLeader {
 
     /** Most leaders of a busy broker are watched only for their latest appends, and their ISR needs no review. */
     void handleTick(long nowMs) {
+        // The controller does not fail a broker whose WAL has no space, and its producers may send only retries.
+        if (!ended
+                && context.store().isDiskFull()
+                && context.store().getWalStallMs() >= context.settings().stallTimeoutMs() / 2) {
+            appends.requestHandOver();
+        }
         if (!ended && epochCommitted && isr.isSteady(nowMs)) {
             reviewRequests();
         } else {

@@ -156,9 +156,7 @@ final class LostFileTest {
     void leaderWhoseWalHasNoSpaceHandsOver() {
         disk.setCapacityBytes(0);
         scenario.sendRecords(A, 10_000);
-        scenario.runForMs(1_000);
-        scenario.sendRecords(A, 10);
-        scenario.runForMs(3_000);
+        scenario.runForMs(4_000);
 
         assertThat(scenario.getBroker(A).node().getStore().getWalStallMs()).isGreaterThan(3_000);
         scenario.commitRecords(B, 10);
