@@ -212,6 +212,11 @@ public final class ReplicaChecker {
                 deletionChecker.checkLogStart(name, log);
             }
             committed.getRemovedRecords().recordLogStart(log);
+            // The other checks take a pruned epoch from the committed history, and so would not notice this.
+            if (log.getEpochHistory().getStartOffset() > log.getLogStartOffset()) {
+                throw committed.createViolation(
+                        "P3", name + " has pruned the epoch at logStartOffset=" + log.getLogStartOffset());
+            }
             // After a forced election, an epoch can commit at a high watermark that the leader had before.
             int commitEpoch = leader != null && leader.isEpochCommitted() ? leader.getEpoch() : -1;
             if (newEnd.equals(end)
