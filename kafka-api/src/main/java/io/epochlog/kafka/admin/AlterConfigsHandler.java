@@ -109,6 +109,8 @@ public final class AlterConfigsHandler {
                 problem = "operation=" + operation + " on setting=" + key + " is not supported; use SET or DELETE";
             } else if (value == null) {
                 problem = "setting=" + key + " has no value";
+            } else if (settings.containsKey(key)) {
+                problem = "setting=" + key + " has more than one value";
             } else {
                 settings.put(key, value);
             }

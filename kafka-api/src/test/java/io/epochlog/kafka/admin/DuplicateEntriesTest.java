@@ -111,6 +111,26 @@ class DuplicateEntriesTest {
     }
 
     @Test
+    void refusesChangeWithTwoValuesOfOneSetting() {
+        var resource = new AlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName("events");
+        for (String value : List.of("-1", "1000")) {
+            resource.configs()
+                    .add(new AlterConfigsRequestData.AlterableConfig()
+                            .setName("retention.ms")
+                            .setValue(value));
+        }
+        var request = new AlterConfigsRequestData();
+        request.resources().add(resource);
+
+        assertThat(client.callApi(request, AlterConfigsResponseData.class).responses())
+                .extracting("errorMessage")
+                .containsExactly("setting=retention.ms has more than one value");
+        assertThat(cluster.controller.requests).containsOnly(new ControllerRequest.RefreshMetadata());
+    }
+
+    @Test
     void refusesTwoElections() {
         var request = new ElectLeadersRequestData();
         request.topicPartitions()
