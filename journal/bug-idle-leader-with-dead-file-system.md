@@ -12,4 +12,4 @@ wrote to that broker.
 **Cost.** Two file opens every 500 ms.
 
 **Second test.** Another tester (a model) showed the same with a device that hangs. A read that takes more than 2 s now counts as a
-stall too (`ReadRetrierTest`).
+stall too, and the reads that wait for it fail retriably (`ReadRetrierTest`, `DamagedFileTest`).

@@ -25,9 +25,6 @@ import org.slf4j.LoggerFactory;
 public final class WalLogStore implements LogStore {
     private static final Logger LOG = LoggerFactory.getLogger(WalLogStore.class);
 
-    /** Reads have a lower priority than WAL writes, so they may take this much longer before they count as a stall. */
-    private static final long READ_STALL_GRACE_MS = 2_000;
-
     private final StoreContext context;
     private final StoreJournal journal;
     private final StoreState state;
@@ -257,7 +254,8 @@ public final class WalLogStore implements LogStore {
                 ? Math.min(getWalStallMs(), journal.getDiskSpace().getCheckDelayMs())
                 : Math.max(getWalStallMs(), journal.getRepairs().getReplacementStallMs());
         long readStallMs = Math.max(
-                directoryMonitor.getFailureDurationMs(), context.disk().getReadStallMs() - READ_STALL_GRACE_MS);
+                directoryMonitor.getFailureDurationMs(),
+                context.disk().getReadStallMs() - PendingRead.STALL_TIMEOUT_MS);
         return Math.max(Math.max(backlogMs, writeStallMs), readStallMs);
     }
 

@@ -273,20 +273,25 @@ final class WalPartitionLog implements PartitionLog {
             context.loop().execute(() -> completion.accept(ReadResult.Failure.DAMAGED));
             return;
         }
+        if (PendingRead.isDiskStalled(context)) {
+            context.loop().execute(() -> completion.accept(ReadResult.Failure.TRANSIENT));
+            return;
+        }
+        PendingRead read = new PendingRead(context, completion);
         context.metrics().segmentReads.increment();
         StoredLog storedLog = log.getStoredLog();
         context.readInBackground(
                 partitionId,
                 priority,
                 reader -> reader.readStampedBatches(partitionId, storedLog, offset, endOffset, maxBytes),
-                completion,
+                read::completeRead,
                 damage -> {
                     if (generation == log.getGeneration()) {
                         journal.reportDamage(log, damage);
                     }
-                    completion.accept(ReadResult.Failure.DAMAGED);
+                    read.completeRead(ReadResult.Failure.DAMAGED);
                 },
-                () -> completion.accept(ReadResult.Failure.TRANSIENT));
+                () -> read.completeRead(ReadResult.Failure.TRANSIENT));
     }
 
     /** Replaces the result of a read that began in {@code generation} if its batches may have left the log since. */

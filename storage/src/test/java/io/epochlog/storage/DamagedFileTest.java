@@ -7,6 +7,7 @@ import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.compress.Compression;
@@ -128,6 +129,23 @@ final class DamagedFileTest {
         assertThat(fixture.getCount("checkpoints") > checkpointCount)
                 .as("hasCheckpoint")
                 .isTrue();
+    }
+
+    @Test
+    void readOnAHungDiskFailsOnceAndTheStoreReportsAStall() {
+        StoreFixture fixture = ReplicatedStores.createCheckpointed(1, 10).getStore(0);
+        fixture.node.stallLoops("segment-reader", 10_000);
+        List<ReadResult> results = new ArrayList<>();
+        fixture.getLog().read(0, 10, 1, ReadPriority.CONSUMER, results::add);
+
+        fixture.disk.setReadStallMs(3_000);
+        fixture.simulation.runForMs(1_000);
+
+        assertThat(results).containsExactly(ReadResult.Failure.TRANSIENT);
+        assertThat(fixture.readFrom(fixture.getLog(), 0)).isEqualTo(ReadResult.Failure.TRANSIENT);
+        assertThat(fixture.store.getAppendStallMs()).isEqualTo(1_000);
+        fixture.simulation.runForMs(20_000);
+        assertThat(results).hasSize(1);
     }
 
     @Test

@@ -39,6 +39,7 @@ public final class SimulatedDisk implements Disk {
     private int processGeneration;
     private int openFileCount;
     private int restoreCount;
+    private long readStallMs;
 
     public SimulatedDisk(long seed) {
         random = new SplittableRandom(seed);
@@ -231,9 +232,14 @@ public final class SimulatedDisk implements Disk {
         return path.isEmpty() || tree.getEntries().containsKey(path);
     }
 
+    /** Sets only what the disk reports; {@link SimulatedNode#stallLoops} delays the reads. */
+    public void setReadStallMs(long readStallMs) {
+        this.readStallMs = readStallMs;
+    }
+
     @Override
     public long getReadStallMs() {
-        return 0;
+        return readStallMs;
     }
 
     /** A logical time, which only {@link #restoreSnapshot} advances. */

@@ -1,0 +1,45 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.Timer;
+import java.util.function.Consumer;
+
+/** Fails a read retriably once the disk hangs, so that its client can turn to the next leader. Confined to the state thread. */
+final class PendingRead {
+    static final long STALL_TIMEOUT_MS = 2_000;
+
+    private static final long CHECK_INTERVAL_MS = 500;
+
+    private final StoreContext context;
+    private final Consumer<ReadResult> callback;
+    private Timer timer;
+    private boolean completed;
+
+    PendingRead(StoreContext context, Consumer<ReadResult> callback) {
+        this.context = context;
+        this.callback = callback;
+        timer = scheduleCheck();
+    }
+
+    static boolean isDiskStalled(StoreContext context) {
+        return context.disk().getReadStallMs() > STALL_TIMEOUT_MS;
+    }
+
+    /** Passes on only the first result. */
+    void completeRead(ReadResult result) {
+        if (!completed) {
+            completed = true;
+            timer.cancel();
+            callback.accept(result);
+        }
+    }
+
+    private Timer scheduleCheck() {
+        return context.loop().scheduleMs(CHECK_INTERVAL_MS, () -> {
+            if (isDiskStalled(context)) {
+                completeRead(ReadResult.Failure.TRANSIENT);
+            } else {
+                timer = scheduleCheck();
+            }
+        });
+    }
+}
