@@ -30,7 +30,7 @@ that wrote none of that code diagnosed the seeds on its build, from logs, dumps 
 | The backoff before lost producer state is given up (42003181, 43025609) | [Ported](bug-inherited-repair-backoff.md) |
 | A follower that missed an expiry at feature version 1 (42008082) | Superseded by [another rule](bug-expired-damaged-batch.md), from feature version 3. `MissedExpiryTest` is ported; the follower here deletes only what no replica can repair |
 | The slow mark after separate incidents (42016286, 42017760) | [Ported](bug-slow-mark-after-separate-incident.md) |
-| The deadline of an unreadable offsets log | [Ported](bug-repair-deadline-outlives-repair.md) |
+| The deadline of an unreadable offsets log | [Ported](bug-unreadable-log-deadline-survives-repair.md) |
 | A forced leader dropped its producers silently | Superseded by [marking lost producers](bug-retry-after-lost-producer-snapshots.md) |
 | Repaired neighbors as evidence | [Ported](bug-only-copy-refused-after-partial-repair.md) |
 | A lost lineage taken for an epoch that never started | [Ported](bug-lost-lineage.md) |

@@ -93,7 +93,7 @@ final class DivergenceLookup {
             callback.accept(lostLineageResult);
             return;
         }
-        if (forLeader && epoch >= 0 && entries.isEmpty()) {
+        if (isLeaderLineageLost(epoch, entries)) {
             handlePrunedLineage(epoch, -1);
             return;
         }
@@ -114,6 +114,10 @@ final class DivergenceLookup {
             }
         }
         requestLineage(entries.getLast().parentEpoch());
+    }
+
+    private boolean isLeaderLineageLost(int epoch, List<LineageEntry> entries) {
+        return forLeader && epoch >= 0 && entries.isEmpty();
     }
 
     /**
