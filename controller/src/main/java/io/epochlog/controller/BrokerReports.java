@@ -2,8 +2,10 @@ package io.epochlog.controller;
 
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.PeerConnection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,5 +38,13 @@ final class BrokerReports {
     NavigableMap<Integer, MetadataReport> selectConfirmations(MetadataImage image) {
         return selectReports(
                 report -> report.persistedBarrier() != MetadataReport.NO_IMAGE && report.acceptsImage(image));
+    }
+
+    /** Returns the connected brokers of release 0.1.0, which report nothing to a controller that is not active. */
+    List<Integer> listVersion1BrokerIds() {
+        return reports.keySet().stream()
+                .filter(connection -> connection.getProtocolVersion() < FeatureVersion.V2)
+                .map(PeerConnection::getRemoteNodeId)
+                .toList();
     }
 }

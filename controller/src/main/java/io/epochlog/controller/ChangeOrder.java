@@ -75,8 +75,7 @@ final class ChangeOrder {
                 values.forEach((key, value) -> addTopicChange(alter.topicId(), "setting=" + key, value));
             }
             case ControllerRequest.AddPartitions add when !add.validateOnly() -> checkNotRecreated(add.topicId());
-            case ControllerRequest.DeleteRecords delete ->
-                checkNotRecreated(delete.partitionId().topicId());
+            case ControllerRequest.DeleteRecords delete -> addRecordDeletion(delete);
             case ControllerRequest.Reassign move -> addPartitionChange(move.partitionId(), "assignment", request);
             case ControllerRequest.CancelReassignment cancel ->
                 addPartitionChange(cancel.partitionId(), "assignment", request);
@@ -93,6 +92,17 @@ final class ChangeOrder {
             case ControllerRequest.Decommission(int brokerId) -> addChange("brokerId=" + brokerId, request);
             case ControllerRequest.CancelDecommission(int brokerId) -> addChange("brokerId=" + brokerId, request);
             default -> {}
+        }
+    }
+
+    /** An explicit offset deletes the same records whenever it arrives, so it is recorded but not compared. */
+    private void addRecordDeletion(ControllerRequest.DeleteRecords delete) {
+        checkNotRecreated(delete.partitionId().topicId());
+        String resource = "the log start of partition=" + delete.partitionId();
+        if (delete.toHighWatermark()) {
+            addChange(resource, delete.offset());
+        } else {
+            recordChange(resource, computeHash(String.valueOf(delete.offset())));
         }
     }
 
@@ -124,8 +134,14 @@ final class ChangeOrder {
                         && origin.clientHash() == concurrent.clientHash())) {
             throw createConflict(resource);
         }
+        recordChange(resource, valueHash);
+    }
+
+    private void recordChange(String resource, UUID valueHash) {
         // Repeating another connection's value does not entitle this connection's next request to replace it.
-        long connectionId = origin == null || concurrent != null ? RecentChanges.NO_CONNECTION : origin.connectionId();
+        long connectionId = origin == null || findConcurrentChange(resource) != null
+                ? RecentChanges.NO_CONNECTION
+                : origin.connectionId();
         records.add(new ControllerRecord.AddChange(
                 computeHash(resource),
                 valueHash,

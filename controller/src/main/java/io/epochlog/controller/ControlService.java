@@ -38,6 +38,7 @@ final class ControlService {
     private final Set<Link> links = new LinkedHashSet<>();
     private @Nullable Function<PeerConnection, BrokerSession> sessionFactory;
     private @Nullable String inactiveReason;
+    private long remainingQueryTicks;
     private Map<Integer, Endpoint> controllerEndpoints = Map.of();
 
     /** {@code reportListener} gets each report, and returns whether its broker may be served. */
@@ -140,8 +141,14 @@ final class ControlService {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** Returns whether another controller has just asked for the contacts, as it does before it resigns. */
+    boolean wasRecentlyQueried() {
+        return remainingQueryTicks > 0;
+    }
+
     /** Closes connections whose broker lost power or gave them up. */
     void runTick() {
+        remainingQueryTicks--;
         ControllerSettings.FailureDetection detection = settings.failureDetection();
         long maxIdleTicks = IDLE_SESSION_TIMEOUTS * detection.sessionTimeoutMs() / detection.tickIntervalMs();
         for (Iterator<Link> iterator = links.iterator(); iterator.hasNext(); ) {
@@ -159,6 +166,7 @@ final class ControlService {
         private @Nullable BrokerSession session;
         private long idleTicks;
         private boolean refusing;
+        private boolean reportsByHeartbeat;
         private Map<Integer, Endpoint> sentEndpoints = Map.of();
 
         Link(PeerConnection connection) {
@@ -176,14 +184,34 @@ final class ControlService {
             }
             BrokerMessage message = connection.decodeMessage(BrokerMessage.CODEC, bytes);
             sendChangedEndpoints();
+            if (message instanceof BrokerMessage.Heartbeat heartbeat
+                    && connection.getProtocolVersion() < FeatureVersion.V2) {
+                // Release 0.1.0 sends no report.
+                reportsByHeartbeat = true;
+                reports.putReport(
+                        connection,
+                        new MetadataReport(
+                                heartbeat.clusterId(),
+                                0,
+                                0,
+                                heartbeat.imageIndex(),
+                                heartbeat.imageIndex(),
+                                MetadataReport.NO_IMAGE,
+                                0));
+            }
             if (message instanceof BrokerMessage.Ping ping) {
                 if (ping.requestsContacts()) {
+                    remainingQueryTicks = 2
+                            * settings.failureDetection().sessionTimeoutMs()
+                            / settings.failureDetection().tickIntervalMs();
                     connection.sendMessage(
                             ControllerMessage.CODEC, new ControllerMessage.Contacts(List.copyOf(listRecentContacts())));
                     return;
                 }
                 MetadataReport report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY);
-                reports.putReport(connection, report);
+                if (!reportsByHeartbeat) {
+                    reports.putReport(connection, report);
+                }
                 refusing = !reportListener.test(report);
             }
             if (session != null && !refusing) {

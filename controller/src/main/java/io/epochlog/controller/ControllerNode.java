@@ -270,6 +270,9 @@ public final class ControllerNode {
 
         @Override
         public void handleActivation() {
+            if (controlService.wasRecentlyQueried()) {
+                reachability.startBackoff();
+            }
             activeController = new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports);
             nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
             reviewActivation();

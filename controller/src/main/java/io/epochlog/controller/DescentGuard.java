@@ -10,6 +10,7 @@ import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +93,9 @@ final class DescentGuard {
                 .map(broker -> broker.identity().brokerId())
                 .filter(brokerId -> !committedState.get().getEvidence(brokerId).declaredLost())
                 .toList();
-        Set<Integer> confirmingIds =
-                reports.selectReports(report -> report.acceptsImage(image)).keySet();
+        Set<Integer> confirmingIds = new TreeSet<>(
+                reports.selectReports(report -> report.acceptsImage(image)).keySet());
+        confirmingIds.addAll(reports.listVersion1BrokerIds());
         return BrokerQuorum.EMPTY.withDefaultMembers(brokerIds).hasMajority(confirmingIds::contains)
                         || reports.selectReports(_ -> true).keySet().containsAll(brokerIds)
                 ? null

@@ -35,6 +35,7 @@ final class ReachabilityCheck {
     private static final int MIN_CONSECUTIVE_ANSWERS = 3;
 
     private static final long RETRY_INTERVAL_MS = 1_000;
+    private static final long SINGLE_BROKER_BACKOFF_MS = 60_000;
 
     private final NodeRuntime runtime;
     private final MetadataLog log;
@@ -43,6 +44,7 @@ final class ReachabilityCheck {
     private final Metrics.Counter resignationCounter;
     private final Map<Integer, Standby> standbys = new TreeMap<>();
     private long nextQueryMs = Long.MIN_VALUE;
+    private long backoffEndMs = Long.MIN_VALUE;
 
     ReachabilityCheck(
             NodeRuntime runtime,
@@ -75,12 +77,17 @@ final class ReachabilityCheck {
         });
     }
 
+    /** Call after taking over from a controller that missed brokers. One broker with a lossy link must not keep that going. */
+    void startBackoff() {
+        backoffEndMs = runtime.loop().getMonotonicMs() + SINGLE_BROKER_BACKOFF_MS;
+    }
+
     void closeConnections() {
         List.copyOf(standbys.values()).forEach(Standby::closeConnection);
     }
 
     private boolean isMissingBrokers() {
-        return countMissingBrokers(contactSource.get()) > 0;
+        return countMissingBrokers(contactSource.get()) > (runtime.loop().getMonotonicMs() < backoffEndMs ? 1 : 0);
     }
 
     private long countMissingBrokers(Set<Integer> contactIds) {

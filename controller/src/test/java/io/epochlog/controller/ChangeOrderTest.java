@@ -121,7 +121,7 @@ class ChangeOrderTest {
     private RequestOrigin openConnection() {
         cluster.runForMs(100);
         return new RequestOrigin(
-                nextConnectionId++, cluster.getBroker(1).client.getImageIndexForNewConnection(), false, 1, false);
+                nextConnectionId++, cluster.getBroker(1).client.getImageIndexForNewConnection(), false, 1, false, 0);
     }
 
     private static ControllerRequest createRetentionChange(UUID topicId, long retentionMs) {

@@ -158,6 +158,10 @@ class FailureDetectionTest {
         smallCluster.runForMs(5_000);
 
         assertThat(smallCluster.isLive(1)).isTrue();
+
+        smallCluster.simulation.getNetwork().unblockAllLinks();
+        smallCluster.simulation.getNetwork().partition(1, smallCluster.getActiveId());
+        smallCluster.runForMs(5_000);
         assertThat(smallCluster.getControllerCount("controller_resignations_total"))
                 .isEqualTo(1);
     }

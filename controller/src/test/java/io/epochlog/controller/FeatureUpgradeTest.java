@@ -10,6 +10,7 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,18 @@ class FeatureUpgradeTest {
         cluster.runForMs(5_000);
 
         assertThat(cluster.getActiveId()).isEqualTo(-1);
+    }
+
+    @Test
+    void deletesTopicAndRestartsWithBrokersOfTheFirstRelease() {
+        List.of(1, 2, 3).forEach(this::restartAsOldRelease);
+        assertThat(cluster.getError(new ControllerRequest.DeleteTopic(cluster.createTopic("events", 1))))
+                .isEqualTo(ControllerError.NONE);
+
+        cluster.killBrokers(1);
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        TestCluster.CONTROLLER_IDS.forEach(cluster::startController);
+        assertThat(cluster.getError(new ControllerRequest.RefreshMetadata())).isEqualTo(ControllerError.NONE);
     }
 
     @Test

@@ -197,7 +197,8 @@ public final class ControllerClient implements ControllerChannel {
                 origin.imageIndex(),
                 origin.checkOnly(),
                 origin.clientHash(),
-                origin.overridesSameClient());
+                origin.overridesSameClient(),
+                origin.checkedImageIndex());
         BrokerMessage.Request message = requests.addRequest(request, uniqueOrigin, isAbandoned, timeoutMs, callback);
         if (!isAbandoned.getAsBoolean()) {
             transmitRequest(message);

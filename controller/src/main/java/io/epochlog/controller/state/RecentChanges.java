@@ -5,6 +5,7 @@ import io.epochlog.controller.state.ControllerRecord.AddUnknownChanges;
 import io.epochlog.metadata.control.RequestOrigin;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.OrderedPMap;
 
@@ -39,8 +40,9 @@ public final class RecentChanges {
 
     /** Returns whether {@link #findConcurrentChange} can miss a change. */
     public boolean hasUnknownChanges(RequestOrigin origin) {
-        return isConcurrent(lastUnknown.connectionId(), lastUnknown.previousIndex(), origin)
-                || isConcurrent(previousUnknown.connectionId(), previousUnknown.previousIndex(), origin);
+        return Stream.of(lastUnknown, previousUnknown)
+                .anyMatch(unknown -> unknown.previousIndex() >= origin.checkedImageIndex()
+                        && isConcurrent(unknown.connectionId(), unknown.previousIndex(), origin));
     }
 
     RecentChanges addChange(AddChange change) {

@@ -119,7 +119,12 @@ public final class DeleteRecordsHandler {
             return;
         }
         forwarder.sendChange(
-                new ControllerRequest.DeleteRecords(leader.getPartitionId(), leader.getEpoch(), offset), reply -> {
+                new ControllerRequest.DeleteRecords(
+                        leader.getPartitionId(),
+                        leader.getEpoch(),
+                        offset,
+                        requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK),
+                reply -> {
                     if (reply instanceof ControllerReply.Failure failure) {
                         callback.accept(ApiError.convertFailure(failure).error());
                     } else {

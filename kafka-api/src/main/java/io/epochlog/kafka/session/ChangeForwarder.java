@@ -24,6 +24,7 @@ public final class ChangeForwarder {
     private final BrokerContext context;
     private final long deadlineMs;
     private final List<Change> unsentChanges = new ArrayList<>();
+    private long checkedImageIndex;
     private boolean conflicting;
     private boolean overridesSameClient;
 
@@ -80,9 +81,12 @@ public final class ChangeForwarder {
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
     private void checkChanges(List<Change> changes) {
+        long imageIndex = context.getImage().getIndex();
+        boolean needsCheck = changes.size() > 1 || canAwaitDisconnect(changes);
         List<ControllerReply> failures = new ArrayList<>();
         CompletionBarrier checks = new CompletionBarrier(() -> {
             if (failures.isEmpty()) {
+                checkedImageIndex = needsCheck ? imageIndex : 0;
                 changes.forEach(change -> sendRequest(change.request(), false, reply -> completeChange(change, reply)));
             } else if (isConflict(failures.getFirst()) && canAwaitDisconnect(changes)) {
                 overridesSameClient = true;
@@ -91,7 +95,7 @@ public final class ChangeForwarder {
                 changes.forEach(change -> completeChange(change, failures.getFirst()));
             }
         });
-        if (changes.size() > 1 || canAwaitDisconnect(changes)) {
+        if (needsCheck) {
             for (Change change : changes) {
                 checks.addPart();
                 sendRequest(change.request(), true, reply -> {
@@ -114,7 +118,8 @@ public final class ChangeForwarder {
                                 session.getInitialImageIndex(),
                                 checkOnly,
                                 Objects.hash(session.getClientAddress().getHostAddress(), session.getClientId()),
-                                overridesSameClient),
+                                overridesSameClient,
+                                checkedImageIndex),
                         session::isClosed,
                         Math.max(1, deadlineMs - context.getLoop().getMonotonicMs()),
                         callback);

@@ -117,9 +117,21 @@ public sealed interface ControllerRequest {
     @WireTag(42)
     record ListReassignments() implements ControllerRequest {}
 
-    /** Raises {@code minLogStartOffset} to {@code offset}, which the leader of {@code epoch} has committed. */
+    /**
+     * Raises {@code minLogStartOffset} to {@code offset}, which the leader of {@code epoch} has committed.
+     *
+     * @param toHighWatermark whether the leader chose {@code offset} when the client's request arrived
+     */
     @WireTag(43)
-    record DeleteRecords(PartitionId partitionId, int epoch, long offset) implements ControllerRequest {}
+    record DeleteRecords(
+            PartitionId partitionId,
+            int epoch,
+            long offset,
+            @Since(3) boolean toHighWatermark) implements ControllerRequest {
+        public DeleteRecords(PartitionId partitionId, int epoch, long offset) {
+            this(partitionId, epoch, offset, false);
+        }
+    }
 
     /** Raises the feature version to the controller's latest, if every node supports it. */
     @WireTag(50)

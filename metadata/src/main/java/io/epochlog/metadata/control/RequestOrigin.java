@@ -9,6 +9,12 @@ package io.epochlog.metadata.control;
  * @param checkOnly whether the controller is only to check for conflicts, and answers {@code Success} if there is none
  * @param clientHash a hash of the client's address and {@code client.id}
  * @param overridesSameClient whether the request may replace a value that another connection with {@code clientHash} has set
+ * @param checkedImageIndex an index through which an earlier check found no conflict, or 0
  */
 public record RequestOrigin(
-        long connectionId, long imageIndex, boolean checkOnly, int clientHash, boolean overridesSameClient) {}
+        long connectionId,
+        long imageIndex,
+        boolean checkOnly,
+        int clientHash,
+        boolean overridesSameClient,
+        long checkedImageIndex) {}

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -17,8 +18,10 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
@@ -122,6 +125,42 @@ final class DelayedAdminRequestTest {
         assertThat(sendSettingOverOlderConnection(3_000)).isEqualTo(-1);
     }
 
+    @Test
+    void delayedPurgeKeepsRecordsThatFollowedAnotherPurge() {
+        scenario.commitRecords(A, 10);
+        KafkaTestClient delayedClient = scenario.connectClient(A);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        assertThat(scenario.connectClient(A).deleteRecords(-1)).isEqualTo("logStartOffset=10");
+        scenario.commitRecords(A, 20);
+
+        assertThat(delayedClient.deleteRecords(-1)).isEqualTo("NOT_CONTROLLER");
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void checkedRequestIsExecutedWholeAlthoughItEvictsForeignChanges() {
+        ClientSession session = scenario.getBroker(A).node().openSession(new RecordingConnection());
+        scenario.callController(
+                B,
+                new ControllerRequest.AlterAcls(
+                        IntStream.range(0, 9_999)
+                                .mapToObj(index -> new Acl("User:" + index, "*", 2, "events", false, 3, true))
+                                .toList(),
+                        false));
+        scenario.runForMs(100);
+        var request = new CreateTopicsRequestData();
+        IntStream.range(0, 5)
+                .forEach(index -> request.topics()
+                        .add(new CreateTopicsRequestData.CreatableTopic()
+                                .setName("topic" + index)
+                                .setNumPartitions(1)
+                                .setReplicationFactor((short) 3)));
+
+        sendAsKafkaPython(session, request);
+
+        assertThat(scenario.getImage().getTopics()).hasSize(6);
+    }
+
     /** Returns the resulting {@code retention.ms}. */
     private long sendSettingOverOlderConnection(long disconnectDelayMs) {
         ClientSession olderSession = scenario.getBroker(A).node().openSession(new RecordingConnection());
@@ -150,7 +189,7 @@ final class DelayedAdminRequestTest {
         scenario.getBroker(A)
                 .runtime()
                 .loop()
-                .execute(session.decodeRequest(EncodedRequest.encodeRequest(request, 1, "kafka-python-2.3.0", 0)
+                .execute(session.decodeRequest(EncodedRequest.encodeRequest(request, 2, "kafka-python-2.3.0", 0)
                         .payload()));
         scenario.runForMs(1_000);
     }
