@@ -218,7 +218,10 @@ final class AppendQueue {
         }
         PartitionLog log = leader.getLog();
         leader.fillOffsetGap();
-        long reportedOffset = prefix == null ? log.getLogEndOffset() : prefix.baseOffset();
+        long reportedOffset = log.getLogEndOffset();
+        if (prefix != null) {
+            reportedOffset = prefix.endOffset() == reportedOffset ? prefix.baseOffset() : -1;
+        }
         writeBatch(
                 prefix == null ? waiting.bytes() : prefix.remainder(),
                 context.clock().getActiveMs());

@@ -3,7 +3,7 @@ package io.epochlog.replication;
 /**
  * The outcome of {@link PartitionLeader#append}.
  *
- * @param baseOffset -1 unless the status is {@code COMMITTED}
+ * @param baseOffset -1 unless the status is {@code COMMITTED} and the records have consecutive offsets
  * @param sequenceReused whether the log holds other records under the batch's sequences, which is a client's bug
  */
 public record AppendResult(Status status, long baseOffset, boolean sequenceReused) {

@@ -138,7 +138,8 @@ final class SequencePolicy {
             case BatchMatch.StoredPrefix prefix -> {
                 leader.fillOffsetGap();
                 // A response has one base offset, so the remainder must directly follow the stored records.
-                Status violation = prefix.endOffset() == leader.getLog().getLogEndOffset()
+                Status violation = !prefix.needsOffset()
+                                || prefix.endOffset() == leader.getLog().getLogEndOffset()
                         ? leader.findLimitViolation(prefix.remainder())
                         : Status.CONFLICT;
                 yield violation == null ? new Decision.AppendRemainder(prefix) : failBatch(attempt, violation);

@@ -7,16 +7,16 @@ package io.epochlog.storage;
  * @param recordsHash of all that makes records {@linkplain BatchMatch equal}; the same value shows a retry
  */
 record BatchDigest(long firstContentHash, long recordsHash) {
-    /** Consumes the remaining records of a batch in {@code producerEpoch}, at least one. */
-    static BatchDigest computeFrom(RecordCursor cursor, short producerEpoch) throws RecordFormatException {
+    /** Consumes as many records as {@code batch} has, or all that remain. */
+    static BatchDigest computeFrom(RecordCursor cursor, ProducerBatch batch) throws RecordFormatException {
         long firstContentHash = 0;
         long recordsHash = 0;
-        for (int index = 0; cursor.hasRemaining(); index++) {
+        for (int index = 0; index < batch.recordCount() && cursor.hasRemaining(); index++) {
             cursor.beginRecord();
             long contentHash = cursor.computeContentChecksum();
             firstContentHash = index == 0 ? contentHash : firstContentHash;
             recordsHash = RecordFingerprint.addToHash(recordsHash, contentHash);
-            recordsHash = RecordFingerprint.addToHash(recordsHash, producerEpoch == 0 ? 0 : cursor.getTimestampMs());
+            recordsHash = RecordFingerprint.addToHash(recordsHash, batch.epoch() == 0 ? 0 : cursor.getTimestampMs());
         }
         return new BatchDigest(firstContentHash, recordsHash);
     }

@@ -3,9 +3,9 @@ package io.epochlog.storage;
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,14 +14,20 @@ import org.slf4j.LoggerFactory;
  * is bounded, and a retry of a batch without a digest fails. Confined to the thread of {@code reader}; blocks.
  */
 final class BatchDigestReader {
-    static final int MAX_BATCH_COUNT = 128;
+    static final int MAX_BATCH_COUNT = 65_536;
 
     private static final Logger LOG = LoggerFactory.getLogger(BatchDigestReader.class);
-    private static final long MAX_DECODED_BYTES = 16 << 20;
+    private static final long MAX_DECODED_BYTES = 64 << 20;
+    private static final int MAX_READ_COUNT = 2_048;
+
+    /** One read serves all small batches that follow each other. */
+    private static final int READ_BYTES = 32 << 10;
 
     private final SegmentReader reader;
     private final PartitionId partitionId;
     private final StoredLog log;
+    private ByteBuffer readBatches = ByteBuffer.allocate(0);
+    private int readCount;
     private int batchCount;
     private long decodedBytes;
 
@@ -33,20 +39,17 @@ final class BatchDigestReader {
 
     /** Prefers each producer's last batch, and the producers that have been idle longest: the others have written again. */
     void addDigests(Collection<ProducerEntry> entries) {
-        List<ProducerEntry> selectedEntries = entries.stream()
-                .sorted(Comparator.comparingLong(ProducerEntry::getLastBaseOffset))
-                .limit(MAX_BATCH_COUNT)
-                .toList();
-        for (int age = 0; age < ProducerEntry.MAX_BATCH_COUNT; age++) {
-            for (ProducerEntry entry : selectedEntries) {
-                if (batchCount >= MAX_BATCH_COUNT || decodedBytes >= MAX_DECODED_BYTES) {
-                    return;
-                }
+        for (int age = 0; age < ProducerEntry.MAX_BATCH_COUNT && hasBudget(); age++) {
+            Map<Long, ProducerEntry> entriesByOffset = new TreeMap<>();
+            for (ProducerEntry entry : entries) {
                 List<ProducerBatch> batches = entry.listBatches().reversed();
                 if (age < batches.size()) {
-                    addDigest(entry, batches.get(age));
+                    entriesByOffset.put(batches.get(age).baseOffset(), entry);
                 }
             }
+            entriesByOffset.entrySet().stream()
+                    .takeWhile(_ -> hasBudget())
+                    .forEachOrdered(entry -> addDigest(entry.getValue(), entry.getKey()));
         }
     }
 
@@ -60,23 +63,36 @@ final class BatchDigestReader {
         }
     }
 
-    private void addDigest(ProducerEntry entry, ProducerBatch batch) {
+    private boolean hasBudget() {
+        return batchCount < MAX_BATCH_COUNT && readCount < MAX_READ_COUNT && decodedBytes < MAX_DECODED_BYTES;
+    }
+
+    private ByteBuffer readBatch(long offset) throws DamagedDataException {
+        while (readBatches.hasRemaining() && BatchHeader.getBaseOffset(readBatches, readBatches.position()) != offset) {
+            readBatches.position(
+                    readBatches.position() + BatchHeader.getBatchSize(readBatches, readBatches.position()));
+        }
+        if (!readBatches.hasRemaining()) {
+            readCount++;
+            readBatches = reader.readBatches(partitionId, log, offset, log.getEndOffset(), READ_BYTES);
+        }
+        return readBatches.slice(readBatches.position(), BatchHeader.getBatchSize(readBatches, readBatches.position()));
+    }
+
+    private void addDigest(ProducerEntry entry, long offset) {
         batchCount++;
         try {
-            setDigest(
-                    entry,
-                    reader.readBatches(partitionId, log, batch.baseOffset(), batch.getEndOffset(), 1)
-                            .slice());
+            setDigest(entry, readBatch(offset));
         } catch (DamagedDataException e) {
             // Damage to an expired batch must not stop retention.
-            LOG.debug("No digest for offset={} of partition={}: {}", batch.baseOffset(), partitionId, e.getMessage());
+            LOG.debug("No digest for offset={} of partition={}: {}", offset, partitionId, e.getMessage());
         }
     }
 
     private void setDigest(ProducerEntry entry, ByteBuffer batch) {
         ProducerBatch header = ProducerBatch.readFrom(batch);
         try (RecordCursor cursor = new RecordCursor(batch)) {
-            entry.setDigest(header.baseOffset(), BatchDigest.computeFrom(cursor, header.epoch()));
+            entry.setDigest(header.baseOffset(), BatchDigest.computeFrom(cursor, header));
             decodedBytes += cursor.getPosition();
         } catch (RecordFormatException e) {
             LOG.warn("Cannot decode offset={} of partition={}: {}", header.baseOffset(), partitionId, e.getMessage());

@@ -8,11 +8,19 @@ import java.nio.ByteBuffer;
  * retry, never leaves epoch 0.
  */
 public sealed interface BatchMatch {
-    /** Every record has an equal one, at the consecutive offsets from {@code baseOffset} to {@code endOffset}. */
+    /**
+     * Every record has an equal one below {@code endOffset}. {@code baseOffset} is -1 if their offsets are not consecutive, which
+     * only a retry with new timestamps may be told.
+     */
     record Stored(long baseOffset, long endOffset) implements BatchMatch {}
 
-    /** The first records equal the producer's last ones, at consecutive offsets. {@code remainder} is a batch of the others. */
-    record StoredPrefix(long baseOffset, long endOffset, ByteBuffer remainder) implements BatchMatch {}
+    /**
+     * The first records equal the producer's last ones. {@code remainder} is a batch of the others.
+     *
+     * @param needsOffset whether the client may derive wrong offsets from a base offset of -1
+     */
+    record StoredPrefix(long baseOffset, long endOffset, boolean needsOffset, ByteBuffer remainder)
+            implements BatchMatch {}
 
     /** Not all records are stored, and the log holds a higher epoch of the producer. */
     record LowerEpoch() implements BatchMatch {}

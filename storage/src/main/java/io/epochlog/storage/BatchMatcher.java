@@ -58,6 +58,12 @@ final class BatchMatcher {
     /** Whether such a batch has other content under one of them. */
     private boolean sequenceReused;
 
+    /** Whether an equal record may also have its original's timestamp. */
+    private boolean mayKeepTimestamps;
+
+    /** The client renumbers no batch below this offset. */
+    private long answeredOffset = -1;
+
     private boolean ambiguous;
     private boolean restarted;
     private boolean storedSequencesReused;
@@ -138,7 +144,8 @@ final class BatchMatcher {
     void addDeletedRecords(ProducerBatch stored, @Nullable BatchDigest digest, long maxTimestampMs)
             throws RecordFormatException {
         if (lowerEpochBatchCount > 0) {
-            ambiguous |= !previousSuperseded && maxTimestampMs >= minTimestampMs;
+            ambiguous |=
+                    !previousSuperseded && stored.baseOffset() >= answeredOffset && maxTimestampMs >= minTimestampMs;
             return;
         }
         int firstIndex = received.getIndex(stored.firstSequence());
@@ -149,24 +156,32 @@ final class BatchMatcher {
         BatchDigest receivedDigest;
         try (RecordCursor cursor = new RecordCursor(batch)) {
             cursor.skipRecords(firstIndex);
-            receivedDigest = BatchDigest.computeFrom(cursor, received.epoch());
+            receivedDigest = BatchDigest.computeFrom(cursor, stored);
             decodedBytes += cursor.getPosition();
         }
         if (receivedDigest.firstContentHash() != digest.firstContentHash()) {
             sequenceReused = true;
-        } else if (firstIndex == 0 && stored.recordCount() == received.recordCount() && receivedDigest.equals(digest)) {
-            equalRecords.set(0, received.recordCount());
-            baseOffset = stored.baseOffset();
-            endOffset = stored.getEndOffset();
+        } else if (firstIndex + stored.recordCount() <= received.recordCount() && receivedDigest.equals(digest)) {
+            BitSet matches = new BitSet();
+            matches.set(firstIndex, firstIndex + stored.recordCount());
+            mayKeepTimestamps |= maxTimestampMs >= minTimestampMs;
+            addEqualRecords(matches, stored.baseOffset() - firstIndex);
         } else {
             ambiguous = true;
         }
     }
 
+    /** Notes that the client has had the answers to its deleted batches below {@code offset}. */
+    void markDeletedBatchesAnswered(long offset) {
+        answeredOffset = offset;
+    }
+
     /** Notes that the producer can have had older batches, whose timestamps were at most {@code maxTimestampMs}. */
     void addUnlistedBatches(long maxTimestampMs) {
         // In epoch 0, a retry can have new timestamps.
-        ambiguous |= !originalPassed && (received.epoch() == 0 || maxTimestampMs >= minTimestampMs);
+        ambiguous |= !originalPassed
+                && (lowerEpochBatchCount == 0 || answeredOffset < 0)
+                && (received.epoch() == 0 || maxTimestampMs >= minTimestampMs);
     }
 
     /** Notes that the original can be below {@code endOffset} without being listed. */
@@ -187,8 +202,11 @@ final class BatchMatcher {
 
     BatchMatch computeMatch() throws RecordFormatException {
         if (isStored()) {
-            // A response has one base offset, to which clients add each record's index, even if it is -1.
-            return baseOffset < 0 ? new BatchMatch.Conflict(false) : new BatchMatch.Stored(baseOffset, endOffset);
+            // A response has one base offset, to which librdkafka adds each record's index even if it is -1.
+            // The clients that set new timestamps do not.
+            return baseOffset < 0 && mayKeepTimestamps
+                    ? new BatchMatch.Conflict(false)
+                    : new BatchMatch.Stored(baseOffset, endOffset);
         }
         if (isStale()) {
             return new BatchMatch.LowerEpoch();
@@ -198,10 +216,11 @@ final class BatchMatcher {
         }
         int prefixCount = equalRecords.nextClearBit(0);
         if (prefixCount > 0
-                && baseOffset >= 0
+                && (baseOffset >= 0 || !mayKeepTimestamps)
                 && prefixCount == equalRecords.length()
                 && prefixCount == received.getIndex(latest.getLastSequence()) + 1) {
-            return new BatchMatch.StoredPrefix(baseOffset, endOffset, BatchSuffix.copyRecordsFrom(batch, prefixCount));
+            return new BatchMatch.StoredPrefix(
+                    baseOffset, endOffset, mayKeepTimestamps, BatchSuffix.copyRecordsFrom(batch, prefixCount));
         }
         checkSkippedSequences(null);
         // A batch from a skipped range would follow its successors.
@@ -239,9 +258,13 @@ final class BatchMatcher {
         if (!matches.equals(comparison.sameContent())) {
             otherTimestampOffset = Math.max(otherTimestampOffset, stored.baseOffset());
         }
+        mayKeepTimestamps |= !comparison.identical().isEmpty();
+        addEqualRecords(matches, stored.baseOffset() + indexShift);
+    }
+
+    private void addEqualRecords(BitSet matches, long impliedBaseOffset) {
         matches.andNot(equalRecords);
         if (!matches.isEmpty()) {
-            long impliedBaseOffset = stored.baseOffset() + indexShift;
             baseOffset = equalRecords.isEmpty() || baseOffset == impliedBaseOffset ? impliedBaseOffset : -1;
             endOffset = Math.max(endOffset, impliedBaseOffset + matches.length());
             equalRecords.or(matches);

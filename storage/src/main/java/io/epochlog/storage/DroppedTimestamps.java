@@ -9,9 +9,10 @@ import io.epochlog.metadata.TopicConfig;
  * @param maxMs covers all of them
  * @param lostProducersMaxMs covers those whose producer entries were lost, or omitted when a snapshot was rewound
  * @param lostProducersExpiryMs the wall clock time until which a batch counts as a possible retry of those; 0 without a loss
+ * @param estimated whether {@code maxMs} follows from an append time, and is no timestamp of a record
  */
-public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostProducersExpiryMs) {
-    static final DroppedTimestamps NONE = new DroppedTimestamps(Long.MIN_VALUE, Long.MIN_VALUE, 0);
+public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostProducersExpiryMs, boolean estimated) {
+    static final DroppedTimestamps NONE = new DroppedTimestamps(Long.MIN_VALUE, Long.MIN_VALUE, 0, false);
 
     /**
      * Twelve times librdkafka's delivery timeout, the longest finite default. Without an end, no new producer could ever write
@@ -21,20 +22,28 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
 
     /** Returns the bounds that follow from the default limit on the timestamps of batches appended up to {@code appendTimeMs}. */
     static DroppedTimestamps deriveFromAppendTime(long appendTimeMs) {
-        return NONE.addTimestamp(appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs())
-                .markEntriesOmitted();
+        long maxMs = appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs();
+        return new DroppedTimestamps(maxMs, maxMs, 0, true);
     }
 
     DroppedTimestamps addTimestamp(long timestampMs) {
-        return new DroppedTimestamps(Math.max(maxMs, timestampMs), lostProducersMaxMs, lostProducersExpiryMs);
+        return new DroppedTimestamps(
+                Math.max(maxMs, timestampMs),
+                lostProducersMaxMs,
+                lostProducersExpiryMs,
+                estimated && timestampMs < maxMs);
     }
 
     DroppedTimestamps markEntriesOmitted() {
-        return new DroppedTimestamps(maxMs, maxMs, lostProducersExpiryMs);
+        return new DroppedTimestamps(maxMs, maxMs, lostProducersExpiryMs, estimated);
     }
 
-    /** A bound in the future would refuse every new producer, so it is at most {@code wallClockMs}. */
+    /** An estimate in the future would refuse every new producer, so it is at most {@code wallClockMs}. */
     DroppedTimestamps markProducersLost(long wallClockMs) {
-        return new DroppedTimestamps(maxMs, Math.min(maxMs, wallClockMs), wallClockMs + LOST_PRODUCERS_TIMEOUT_MS);
+        return new DroppedTimestamps(
+                maxMs,
+                estimated ? Math.min(maxMs, wallClockMs) : maxMs,
+                wallClockMs + LOST_PRODUCERS_TIMEOUT_MS,
+                estimated);
     }
 }

@@ -86,11 +86,17 @@ public record StoredLog(
         if (start.offset() == 0) {
             return DroppedTimestamps.NONE;
         }
+        long appendTimeMs = findMaxDroppedAppendTimeMs();
+        return appendTimeMs > 0 ? DroppedTimestamps.deriveFromAppendTime(appendTimeMs) : null;
+    }
+
+    /** Returns an upper bound of the append times below {@code start}, or 0 if there is none. */
+    long findMaxDroppedAppendTimeMs() {
         // A log that was rebuilt from a snapshot has no time for its start.
         RetentionMark mark = start.appendTimeMs() > 0 || segments.isEmpty()
                 ? start
                 : segments.getFirst().marks().getFirst();
-        return mark.appendTimeMs() > 0 ? DroppedTimestamps.deriveFromAppendTime(mark.appendTimeMs()) : null;
+        return mark.appendTimeMs();
     }
 
     /** Returns the segments that end after {@code offset}. */

@@ -112,11 +112,7 @@ record StoredProducers(
     ProducerRun exportState(long offset, Collection<ProducerEntry> overlay, ProducerRunWriter writer)
             throws IOException, DamagedDataException {
         return runDigestQuery(offset, writer, snapshot -> {
-            PendingState state = collectChanges(snapshot, offset, writer, Integer.MAX_VALUE);
-            if (storesDigests(writer)) {
-                new BatchDigestReader(reader, partitionId, log)
-                        .addDigests(state.changes().values());
-            }
+            PendingState state = collectChanges(snapshot, offset, writer, Integer.MAX_VALUE, storesDigests(writer));
             overlay.forEach(entry -> state.changes()
                     .computeIfAbsent(entry.getProducerId(), ProducerEntry::new)
                     .addEntry(entry));
@@ -159,11 +155,7 @@ record StoredProducers(
             ProducerSnapshot base, long offset, ProducerRunWriter writer, boolean addsDigests)
             throws IOException, DamagedDataException {
         int maxRunCount = writer.getPolicy().allowsSeveralRuns() ? MAX_LARGE_RUNS_PER_FLUSH : Integer.MAX_VALUE;
-        PendingState state = collectChanges(base, offset, writer, maxRunCount);
-        if (addsDigests) {
-            new BatchDigestReader(reader, partitionId, log)
-                    .addDigests(state.changes().values());
-        }
+        PendingState state = collectChanges(base, offset, writer, maxRunCount, addsDigests);
         return ProducerSnapshot.createFrom(
                 state.offset(), writer.addChanges(state.runs(), state.changes().values(), state.offset()));
     }
@@ -180,7 +172,7 @@ record StoredProducers(
                 && isRecentSnapshotBefore(offset)
                 && recent.listRuns().stream()
                         .noneMatch(run -> run.offset() > log.start().offset()
-                                && writer.getPolicy().isLarge(run))) {
+                                && run.entryCount() >= BatchDigestReader.MAX_BATCH_COUNT)) {
             try {
                 return query.computeFrom(log.startProducers());
             } catch (DamagedDataException e) {
@@ -223,7 +215,7 @@ record StoredProducers(
 
     /** Moves the changes to a run whenever they fill a large one, and stops after the segment that fills {@code maxRunCount}. */
     private PendingState collectChanges(
-            ProducerSnapshot snapshot, long endOffset, ProducerRunWriter writer, int maxRunCount)
+            ProducerSnapshot snapshot, long endOffset, ProducerRunWriter writer, int maxRunCount, boolean addsDigests)
             throws IOException, DamagedDataException {
         IndexReader indexReader = reader.getIndexReader();
         List<ProducerRun> runs = snapshot.listRuns();
@@ -231,6 +223,8 @@ record StoredProducers(
         SegmentIndex.ProducerBatchVisitor visitor = (producerId, epoch, firstSequence, recordCount, baseOffset) ->
                 changes.computeIfAbsent(producerId, ProducerEntry::new)
                         .addBatch(epoch, firstSequence, recordCount, baseOffset);
+        Consumer<Collection<ProducerEntry>> digests =
+                addsDigests ? new BatchDigestReader(reader, partitionId, log)::addDigests : _ -> {};
         long offset = snapshot.offset();
         int runCount = 0;
         for (Segment segment : log.listSegmentsFrom(offset)) {
@@ -238,6 +232,7 @@ record StoredProducers(
                 break;
             }
             if (runCount >= maxRunCount) {
+                digests.accept(changes.values());
                 return new PendingState(offset, runs, changes);
             }
             for (IndexPage page : indexReader.listPages(partitionId, segment, offset, endOffset)) {
@@ -245,12 +240,14 @@ record StoredProducers(
                 indexReader.visitProducerBatches(partitionId, segment, offset, pageEndOffset, visitor);
                 offset = pageEndOffset;
                 if (changes.size() >= writer.getPolicy().getLargeEntryCount()) {
+                    digests.accept(changes.values());
                     runs = writer.addChanges(runs, changes.values(), offset);
                     changes.clear();
                     runCount++;
                 }
             }
         }
+        digests.accept(changes.values());
         return new PendingState(endOffset, runs, changes);
     }
 

@@ -18,6 +18,7 @@ import org.opentest4j.AssertionFailedError;
 /** The evidence that a log keeps of deleted batches, through restarts, transfers and the loss of its producer snapshots. */
 class DeletedBatchMatchTest {
     private static final long TIMESTAMP_MS = 777;
+    private static final int PRODUCER_COUNT = 150;
     private static final BatchMatch ABSENT = new BatchMatch.Absent(false);
     private static final BatchMatch REUSED = new BatchMatch.Absent(true);
     private static final BatchMatch CONFLICT = new BatchMatch.Conflict(false);
@@ -106,13 +107,20 @@ class DeletedBatchMatchTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void reusedSequenceIsRecognizedBeyondTheLimitOfDigests() {
-        for (int producerId = 1; producerId <= BatchDigestReader.MAX_BATCH_COUNT; producerId++) {
+    void retryWithTimestampAheadConflictsAfterEverySnapshotIsLost() throws IOException {
+        long timestampMs = first.node.getWallClockMs() + 300_000;
+        commitBatch(createBatch(1, 0, timestampMs, "a"));
+        loseSnapshots();
+        assertThat(matchBatch(first, createBatch(1, 0, timestampMs, "a"))).isEqualTo(CONFLICT);
+    }
+
+    @Test
+    void reusedSequencesOfManyProducersAreRecognized() {
+        for (int producerId = 1; producerId <= PRODUCER_COUNT; producerId++) {
             commitBatch(createBatch(producerId, 0, TIMESTAMP_MS, "a"));
         }
         deleteRecords();
-        for (int producerId = 0; producerId <= BatchDigestReader.MAX_BATCH_COUNT; producerId++) {
+        for (int producerId = 0; producerId <= PRODUCER_COUNT; producerId++) {
             assertThat(matchBatch(first, createBatch(producerId, 0, TIMESTAMP_MS + 1, "b")))
                     .isEqualTo(REUSED);
         }

@@ -7,7 +7,10 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A retry is acknowledged only on proof that its records are stored, and appended only on proof that they are not. */
 class RetryEvidenceTest extends ProducerSequenceFixture {
@@ -95,6 +98,49 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         assertAppended(9, 1, "b");
         appendOtherRecords(100);
         assertAppended(18, 0, "c");
+    }
+
+    @ParameterizedTest(name = "leaderId={0} delayMs={1}")
+    @CsvSource({"1, 0, true", "2, 0, false", "2, 125000, true"})
+    void appendsInNewEpochOnceLaterBatchesShowThatDeletedOnesWereAnswered(
+            int nextLeaderId, long delayMs, boolean appended) {
+        assertResult(0, 0, "a", "0");
+        if (nextLeaderId != leaderId) {
+            moveLeader(nextLeaderId);
+        }
+        deleteAllRecords();
+        cluster.simulation.runForMs(delayMs);
+        for (int sequence = 1; sequence <= 10; sequence++) {
+            assertAppended(0, sequence, "b");
+        }
+        assertResult(1, 0, "c", appended ? "" + getLog().getLogEndOffset() : FAIL);
+    }
+
+    /** An application gives KafkaJS its failed records again, together with new ones. */
+    @ParameterizedTest(name = "deleted={0}")
+    @ValueSource(booleans = {false, true})
+    void appendsRemainderOfRetryWithNewTimestamps(boolean deleted) {
+        raiseFeatureVersion(FeatureVersion.V3);
+        assertResult(0, 0, "ab", "0");
+        appendOtherRecords(1);
+        if (deleted) {
+            deleteAllRecords();
+        }
+        timestampMs++;
+        assertResults(0, 0, "abc", RETRY, "-1");
+        timestampMs++;
+        assertResult(0, 0, "abc", "-1");
+        assertThat(readValues()).isEqualTo(deleted ? "c" : "abc");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void appendsNewRecordsUnderSequenceOfDeletedBatchWithoutDigest() {
+        raiseFeatureVersion(FeatureVersion.V2);
+        sendBatch(0, 0, "a");
+        deleteAllRecords();
+        reconnectClient();
+        assertResults(0, 0, "x", RETRY, "" + getLog().getLogEndOffset());
     }
 
     @Test

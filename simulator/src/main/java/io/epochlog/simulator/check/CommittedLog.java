@@ -37,6 +37,7 @@ public final class CommittedLog {
 
     private final RemovedRecords removedRecords;
     private long endOffset;
+    private long maxTimestampMs = Long.MIN_VALUE;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
     private long deletedOffset;
@@ -79,6 +80,19 @@ public final class CommittedLog {
     public boolean holdsEverySentRecord(long recordId) {
         return Collections.frequency(recordIdsByOffset.values(), recordId)
                 == equalRecordCounts.getOrDefault(recordId, 1);
+    }
+
+    /** Returns an upper bound of the timestamps in segments with deleted records, which can also hold later ones. */
+    public long computeMaxDeletedTimestampMs() {
+        long knownOffsetCount = batchesByOffset.headMap(highestLogStartOffset).entrySet().stream()
+                .mapToLong(entry ->
+                        Math.min(highestLogStartOffset, entry.getValue().endOffset()) - entry.getKey())
+                .sum();
+        return knownOffsetCount < highestLogStartOffset ? Long.MAX_VALUE : maxTimestampMs;
+    }
+
+    public boolean hasOneLeaderEpoch() {
+        return committedHistory.getEntries().size() == 1;
     }
 
     /** Notes that the application has sent one more record with this ID, so that one more offset may hold it. */
@@ -234,6 +248,7 @@ public final class CommittedLog {
             removedRecords.checkNoOffsetIsReused(batch.bytes(), source);
         }
         batchesByOffset.put(baseOffset, batch);
+        maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getMaxTimestampMs(batch.bytes(), 0));
         if (hasRecordIds) {
             for (Record record :
                     MemoryRecords.readableRecords(batch.bytes().duplicate()).records()) {

@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -16,10 +18,13 @@ import java.util.stream.Collectors;
 final class ConflictCheck {
     private static final int DESCRIBED_BATCH_COUNT = 24;
     private static final int MAX_REORDERING_EPOCH_COUNT = 8;
+    private static final int MIN_SUCCESSOR_COUNT = 10;
 
     private final CommittedLog committed;
+    private final boolean storesTimestampBound;
     private final Set<SentBatch> sentBatches = new LinkedHashSet<>();
     private final Set<SentBatch> overtakenBatches = new LinkedHashSet<>();
+    private final SortedMap<Long, SentBatch> acknowledgedBatches = new TreeMap<>();
 
     /** The lowest committed end offset at which each record was sent, below which it cannot be stored. */
     private final Map<Long, Long> minOffsetsByRecordId = new HashMap<>();
@@ -36,7 +41,9 @@ final class ConflictCheck {
         }
     }
 
-    ConflictCheck(CommittedLog committed) {
+    /** {@code storesTimestampBound} means that the log has had feature version 3 from its creation. */
+    ConflictCheck(CommittedLog committed, boolean storesTimestampBound) {
+        this.storesTimestampBound = storesTimestampBound;
         this.committed = committed;
     }
 
@@ -50,6 +57,10 @@ final class ConflictCheck {
     void recordOvertaking(SentBatch batch) {
         overtakenBatches.add(batch);
         recordDiscontinuity(batch.epoch());
+    }
+
+    void recordAcknowledgement(SentBatch batch, long baseOffset) {
+        acknowledgedBatches.put(baseOffset, batch);
     }
 
     void recordDiscontinuity(int epoch) {
@@ -67,20 +78,25 @@ final class ConflictCheck {
     /** Returns whether only a comparison with deleted records could tell if the log has held {@code batch}. */
     boolean needsDeletedRecords(SentBatch batch) {
         long logStartOffset = committed.getHighestLogStartOffset();
+        boolean mayHaveDeletedTimestamp = mayHaveDeletedTimestamp(batch);
         for (SentBatch other : sentBatches) {
             boolean deleted = mayBeBelow(other.recordIds().getFirst(), logStartOffset);
-            if (deleted && (batch.sharesSequencesWith(other) || other.epoch() < batch.epoch())) {
+            if (deleted && batch.sharesSequencesWith(other)) {
                 return true;
             }
             // If the log has skipped the epoch's sequence 0, that can as well have been deleted.
-            if (logStartOffset > 0
-                    && other.epoch() < batch.epoch()
-                    && isDiscontinuous(other.epoch())
-                    && !hasStoredEpochStart(other.epoch())) {
-                return true;
+            if (other.epoch() < batch.epoch()
+                    && mayHaveDeletedTimestamp
+                    && (deleted || (isDiscontinuous(other.epoch()) && !hasStoredEpochStart(other.epoch())))) {
+                return !hasAnsweredDeletedBatches(batch);
             }
         }
         return false;
+    }
+
+    boolean mayHaveDeletedTimestamp(SentBatch batch) {
+        return committed.getHighestLogStartOffset() > 0
+                && (!storesTimestampBound || batch.minTimestampMs() <= committed.computeMaxDeletedTimestampMs());
     }
 
     /** Returns whether the log retains a batch that was committed when {@code batch} was first sent. */
@@ -120,6 +136,19 @@ final class ConflictCheck {
                 && other.maxTimestampMs() >= batch.minTimestampMs()
                 && batch.epoch() - other.epoch() <= MAX_REORDERING_EPOCH_COUNT;
         return other.epoch() < batch.epoch() && (repeatsRecord || mayPrecedeSkippedSequences);
+    }
+
+    /** A retained sequence 0 shows that the client renumbers no earlier batch, and so do ten retained batches at one leader. */
+    private boolean hasAnsweredDeletedBatches(SentBatch batch) {
+        long limitOffset = minOffsetsByRecordId.getOrDefault(batch.recordIds().getFirst(), 0L);
+        List<SentBatch> retained = acknowledgedBatches.tailMap(committed.getHighestLogStartOffset()).entrySet().stream()
+                .filter(entry ->
+                        entry.getKey() < limitOffset && entry.getValue().epoch() < batch.epoch())
+                .map(Map.Entry::getValue)
+                .toList();
+        return committed.getForcedEpoch() < 0
+                && (retained.stream().anyMatch(other -> other.firstSequence() == 0)
+                        || (committed.hasOneLeaderEpoch() && retained.size() >= MIN_SUCCESSOR_COUNT));
     }
 
     private boolean hasStoredEpochStart(int epoch) {

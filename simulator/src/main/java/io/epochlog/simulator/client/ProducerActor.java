@@ -85,14 +85,14 @@ public final class ProducerActor extends ClientActor {
             Set<Long> allocatedProducerIds) {
         super(cluster, topic);
         this.cluster = cluster;
+        startedAtVersion3 = cluster.getImage().getFeatureVersion() >= FeatureVersion.V3;
         this.partitionId = partitionId;
         this.committed = committed;
         this.allocatedProducerIds = allocatedProducerIds;
         meanIntervalMs = simulation.getRandom().nextInt(60, 500);
-        conflicts = new ConflictCheck(committed);
+        conflicts = new ConflictCheck(committed, startedAtVersion3);
         behavior = ProducerBehavior.drawBehavior(simulation.getRandom());
         generator = new RecordGenerator(simulation, committed, behavior, producerIndex);
-        startedAtVersion3 = cluster.getImage().getFeatureVersion() >= FeatureVersion.V3;
         requestProducerId();
         scheduleBurst();
     }
@@ -122,7 +122,7 @@ public final class ProducerActor extends ClientActor {
                 throw committed.createViolation("P4", "producerId=" + response.producerId() + " was allocated twice");
             } else {
                 producerId = response.producerId();
-                conflicts = new ConflictCheck(committed);
+                conflicts = new ConflictCheck(committed, startedAtVersion3);
                 startEpoch(0);
             }
         });
@@ -247,14 +247,15 @@ public final class ProducerActor extends ClientActor {
     private boolean mayFailUntilRestart(PendingBatch failed) {
         return mayRepeatLostBatch(failed)
                 || (conflicts.needsDeletedRecords(failed.numbering)
-                        && (!startedAtVersion3
-                                || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING
-                                || behavior.numbering() == ProducerBehavior.Numbering.ROLL_BACK));
+                        && (!startedAtVersion3 || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING));
     }
 
     /** Without producer entries, only a timestamp above the stored bound shows that a first batch is new. */
     private boolean mayRepeatLostBatch(PendingBatch batch) {
         return cluster.getCount("storage_producer_state_losses_total") > 0
+                && committed.getHighestLogStartOffset() > 0
+                && (conflicts.mayHaveDeletedTimestamp(batch.numbering)
+                        || (batch.numbering.epoch() == 0 && batch.firstSequence != 0))
                 && !conflicts.hasRetainedPredecessor(batch.numbering);
     }
 
@@ -410,6 +411,8 @@ public final class ProducerActor extends ClientActor {
                     && isSuccess(Errors.forCode(getPartition(response).errorCode()))) {
                 lastProgressMs = simulation.getNowMs();
                 if (pendingBatches.remove(batch)) {
+                    conflicts.recordAcknowledgement(
+                            batch.numbering, getPartition(response).baseOffset());
                     lastAcknowledgedSequence = batch.firstSequence;
                     consecutiveFailureCount = 0;
                 }

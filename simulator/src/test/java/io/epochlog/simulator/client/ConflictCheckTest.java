@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.client.ConflictCheck.SentBatch;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.EpochHistory;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Shows that each accepted cause of INVALID_RECORD needs all of its conditions. */
 final class ConflictCheckTest {
     private final CommittedLog committed = new CommittedLog(new PartitionId(new UUID(1, 1), 0), true);
-    private final ConflictCheck check = new ConflictCheck(committed);
+    private final ConflictCheck check = new ConflictCheck(committed, true);
 
     @Test
     void renumberedBatchMayFailOnlyIfStored() {
@@ -57,6 +59,22 @@ final class ConflictCheckTest {
         assertThat(check.isConflictPossible(newBatch, _ -> true)).isFalse();
         committed.recordLogStart(6);
         assertThat(check.isConflictPossible(newBatch, _ -> true)).isTrue();
+    }
+
+    @Test
+    void deletionExcusesNoFailureAfterRetainedSequenceZero() {
+        sendBatch(10, 0, 0);
+        check.recordAcknowledgement(sendBatch(11, 1, 0), 1);
+        committed.recordValue(0, 10, "test");
+        committed.recordValue(1, 11, "test");
+        EpochHistory history = new EpochHistory();
+        history.addEntry(new EpochEntry(0, 0));
+        committed.recordCommit(history, 2);
+        committed.recordLogStart(1);
+        SentBatch newBatch = sendBatch(12, 2, 0);
+        assertThat(check.isConflictPossible(newBatch, _ -> false)).isFalse();
+        committed.recordLogStart(2);
+        assertThat(check.isConflictPossible(newBatch, _ -> false)).isTrue();
     }
 
     private SentBatch sendBatch(long recordId, int epoch, int sequence) {
