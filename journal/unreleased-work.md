@@ -72,10 +72,16 @@ A seed reproduces only at its commit, so scenario tests are the evidence, unless
 |---|---|---|
 | About 3,490 from 800,000,000 | e1f2f3e3 | 4 |
 | About 5,000 from 800,010,000 | a1b6fe9d, with the fixes of the slow mark, the recoveries and the simulated producer | 2 |
+| About 2,980 from 800,030,000 | ccee0373, with the later fixes of this page | 1 |
+| About 4,770 from 800,060,000 | b8c530c6, likewise | 0 |
+| About 3,830 from 800,090,000 | 958157c0, likewise | 0 |
+| About 4,460 from 800,120,000 | 1ecac4b5 | 0 |
+
+Each campaign was stopped for newer code, so none ran its coverage check. These are too few seeds to exclude faults as rare as those of the first table.
 
 | Seeds | Cause | State |
 |---|---|---|
 | 800001228, 800001434, 800003349 | **The simulated producer.** After expiring a record, it closed the holes that acknowledged batches had left, and so resent stored records under other sequences of the same epoch | It keeps the epoch only if its pending sequences are consecutive. A second model confirmed that change |
 | 800003083 | A sixfold slow mark | [Fixed](bug-slow-mark-after-separate-incident.md); it passes with that fix |
-| 800011451 | A producer with constant timestamps, whose sequence 0 was never stored, failed in every later epoch | Open. From reading, an empty producer entry at the log start is not taken as proof that no batch was deleted |
+| 800011451, 800032223 | A producer with constant timestamps, whose sequence 0 was never stored, failed in every later epoch | Fixed in b42cf867: an empty producer entry at the log start proves that no batch was deleted. The fix was not tried on these seeds |
 | 800012748 | Two logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
