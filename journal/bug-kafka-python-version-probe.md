@@ -13,4 +13,5 @@ timeout on each connection, and never again uses a bootstrap server whose probes
 
 **Tests.** `VersionProbeTest`.
 
-**Cost.** For 3 s after an outage, any client that begins with one of those version 0 requests has to retry.
+**Cost.** For 3 s after an outage, a client with its own ID that begins with one of those version 0 requests has to retry. A second tester
+found that the first filter also refused aiokafka and kafka-python 2.0, whose default IDs are now exempt.

@@ -10,6 +10,9 @@ their end.
 **Fix.** A response above 128 KiB waits unencoded for the response budget (`ResponseReservation`). Meanwhile clients that read nothing for 3
 s are closed. The same run completed 227 of a possible 250 records, and closed no connection.
 
+**Failed attempt.** With one queue, slow consumers of 8 MB records throttled an ordinary consumer, as a second tester showed. Responses up
+to 2 MiB now have their own share.
+
 **Tests.** `FetchFairnessTest`, `KafkaListenerTest.closesStalledReaderOnRequest`.
 
 **Cost.** A waiting batch is read from disk twice. Clients that read slowly on purpose can delay others' large batches. Incomplete Produce

@@ -16,5 +16,5 @@ ID, and so can compute the decoy salts and test which users exist.
 
 **Tests.** `SaslTest`, `DenialResponseTest`, `ServerMainTest.deniesOtherUsersAccessToExistingAndNewFiles`.
 
-**Cost.** A user of both mechanisms needs both set again. A deletion through a broker without the bootstrap keys is not refused, so remove
-them from all brokers first.
+**Cost.** A user of both mechanisms needs both set again. After a deletion through a broker without the bootstrap keys, a
+broker that has them refuses the password until its next start.

@@ -12,9 +12,10 @@ during a validation there.
 clients that know at most half of the live ones, after their pending requests.
 
 **Failed attempt.** Keeping the broker for every librdkafka connection that had named a topic made an admin client's group listing wait 60 s
-for a machine that was off. A consumer is now recognized by a Fetch, or by named topics without automatic creation.
+for a machine that was off. Requiring a request without automatic creation still matched DescribeTopics, as a second
+tester showed. A consumer is now recognized only by a Fetch.
 
 **Tests.** `MetadataResponseTest`.
 
-**Cost.** By its source, a librdkafka admin client that calls DescribeTopics in those 10 s looks like a consumer, so a group listing after
-that waits for the failed broker.
+**Cost.** A consumer that asks on a connection without a Fetch still forgets the broker, since its request equals an admin client's. An
+expected failure in `MetadataResponseTest` shows that.

@@ -38,7 +38,7 @@ final class ResponseReservation {
 
     void startWait(long sizeBytes) {
         timer = context.getLoop().scheduleMs(MAX_WAIT_MS, this::endWait);
-        reservation = context.budget().responses().reserveBytes(sizeBytes, _ -> {
+        reservation = context.budget().selectResponseAccount(sizeBytes).reserveBytes(sizeBytes, _ -> {
             grantedBytes = sizeBytes;
             endWait();
         });

@@ -35,12 +35,12 @@ final class BrokerListing {
      *
      * <p>librdkafka can deadlock if it forgets a broker while it validates a position there, so its consumers keep a failed
      * broker until their partitions have moved. Admin clients do not, because they wait for every listed broker.
+     * Only a Fetch on the connection tells the two apart.
      */
     List<BrokerState> listBrokers(MetadataImage image, Session session) {
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
-        boolean keepsFailed = session.isLibrdkafkaClient()
-                && (session.getMetadataRequestState().hasConsumerRequest()
-                        || session.getConsumerState().getFetchState() != null);
+        boolean keepsFailed =
+                session.isLibrdkafkaClient() && session.getConsumerState().getFetchState() != null;
         List<BrokerState> brokers = image.getBrokers().stream()
                 .filter(broker -> broker.live() || noneLive || (keepsFailed && hasFailedRecently(broker)))
                 .toList();

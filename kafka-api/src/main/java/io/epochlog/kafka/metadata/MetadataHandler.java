@@ -72,10 +72,8 @@ public final class MetadataHandler {
      * that broker would make it back off exponentially, so the request waits for them.
      */
     public void handleMetadata(Exchange exchange, MetadataRequestData request) {
-        if (request.topics() != null && !request.topics().isEmpty()) {
-            if (!request.allowAutoTopicCreation()) {
-                exchange.getSession().getMetadataRequestState().recordConsumerRequest();
-            }
+        if (request.topics() != null) {
+
             Set<MetadataRequestTopic> distinctTopics = new TreeSet<>(TOPIC_ORDER);
             request.topics().removeIf(topic -> !distinctTopics.add(topic));
         }

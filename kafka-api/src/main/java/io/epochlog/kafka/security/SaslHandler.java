@@ -11,7 +11,9 @@ import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -37,6 +39,9 @@ public final class SaslHandler {
     private final UserAccounts accounts = new UserAccounts();
     private final Map<Boolean, Worker> workersByPlain = new TreeMap<>();
 
+    /** Another broker, which lacks the bootstrap keys, can still delete the stored credentials of these bootstrap users. */
+    private final Set<String> replacedUserNames = new HashSet<>();
+
     private static final class Worker {
         final EventLoop loop;
         int queuedTokenCount;
@@ -50,6 +55,13 @@ public final class SaslHandler {
         this.context = context;
         settings = context.settings().security();
         context.controller().addMetadataListener(accounts::handleMetadata);
+        context.controller()
+                .addMetadataListener(update -> settings.bootstrapUsers().keySet().stream()
+                        .filter(name -> !update.previousImage()
+                                .getSecurity()
+                                .getVerifiers(name)
+                                .isEmpty())
+                        .forEach(replacedUserNames::add));
     }
 
     public void handleHandshake(Exchange exchange, SaslHandshakeRequestData request) {
@@ -107,7 +119,7 @@ public final class SaslHandler {
         switch (step) {
             case SaslDialog.Challenge(ByteBuffer token) -> sendToken(exchange, token, raw);
             case SaslDialog.Success success
-            when !settings.findVerifiers(context.getImage(), success.userName()).containsValue(success.verifier()) ->
+            when !isInEffect(success) ->
                 completeStep(
                         exchange,
                         mechanismName,
@@ -129,6 +141,15 @@ public final class SaslHandler {
                                         "Authentication failed: invalid user or password for mechanism="
                                                 + mechanismName));
         }
+    }
+
+    private boolean isInEffect(SaslDialog.Success success) {
+        MetadataImage image = context.getImage();
+        String userName = success.userName();
+        return (replacedUserNames.contains(userName)
+                        ? image.getSecurity().getVerifiers(userName)
+                        : settings.findVerifiers(image, userName))
+                .containsValue(success.verifier());
     }
 
     private void rejectClient(Exchange exchange, String reason, @Nullable ApiMessage response) {

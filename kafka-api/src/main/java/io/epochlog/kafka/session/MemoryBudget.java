@@ -11,7 +11,9 @@ import io.epochlog.runtime.Metrics;
  * @param appends Produce requests in progress; over the limit, producers are paused
  * @param largeRequests large requests, from their length prefix to their commit; further ones wait in the kernel
  * @param diskReads disk reads, until their records are encoded; further ones wait
- * @param responses responses that the kernel has not taken; they shorten further Fetch responses, and large batches wait
+ * @param responses responses that the kernel has not taken; they shorten further Fetch responses
+ * @param mediumResponses the part of those in connections that hold at most 2 MiB; further Fetch responses of that size wait
+ * @param largeResponses the part in the other connections; further larger Fetch responses wait
  * @param cursors fetch sessions; over the limit, large ones end with their request
  */
 public record MemoryBudget(
@@ -20,6 +22,8 @@ public record MemoryBudget(
         MemoryAccount largeRequests,
         MemoryAccount diskReads,
         MemoryAccount responses,
+        MemoryAccount mediumResponses,
+        MemoryAccount largeResponses,
         MemoryAccount cursors) {
     /** A disk read transfers whole chunks, so it reserves this much however little it asks for. */
     public static final int MIN_DISK_READ_BYTES = 256 * 1024;
@@ -31,6 +35,8 @@ public record MemoryBudget(
     private static final int LARGE_REQUEST_DIVISOR = 4;
 
     private static final int RESPONSE_BYTES = 64 << 20;
+    private static final int MEDIUM_RESPONSES_BYTES = 96 << 20;
+    private static final int MAX_MEDIUM_RESPONSE_BYTES = 2 << 20;
     private static final int CURSOR_BYTES = 64 << 20;
     private static final int MIN_FETCH_BYTES = 128 * 1024;
     private static final int FREE_BYTES_PER_FETCH_BYTE = 8;
@@ -42,6 +48,8 @@ public record MemoryBudget(
                 new MemoryAccount(settings.maxBrokerRequestBytes()),
                 new MemoryAccount(settings.maxBrokerRequestBytes() / LARGE_REQUEST_DIVISOR),
                 new MemoryAccount(settings.maxColdReadBytes()),
+                new MemoryAccount(RESPONSE_BYTES),
+                new MemoryAccount(MEDIUM_RESPONSES_BYTES),
                 new MemoryAccount(RESPONSE_BYTES),
                 new MemoryAccount(CURSOR_BYTES));
         metrics.registerGauge(
@@ -72,8 +80,14 @@ public record MemoryBudget(
 
     /** Returns whether a Fetch response with {@code recordBytes} has to reserve them first. */
     public boolean mustReserveResponse(long recordBytes) {
+        MemoryAccount account = selectResponseAccount(recordBytes);
         return recordBytes > MIN_FETCH_BYTES
-                && responses.getUsedBytes() > 0
-                && (recordBytes > responses.getFreeBytes() || responses.getReservationCount() > 0);
+                && account.getUsedBytes() > 0
+                && (recordBytes > account.getFreeBytes() || account.getReservationCount() > 0);
+    }
+
+    /** Ordinary responses have their own share, so that they never wait for consumers of very large records. */
+    public MemoryAccount selectResponseAccount(long sizeBytes) {
+        return sizeBytes <= MAX_MEDIUM_RESPONSE_BYTES ? mediumResponses : largeResponses;
     }
 }

@@ -4,7 +4,6 @@ package io.epochlog.kafka.session;
 public final class MetadataRequestState {
 
     private int listedBrokerCount = Integer.MAX_VALUE;
-    private boolean consumer;
 
     /** Returns the number of brokers in the last response, or {@link Integer#MAX_VALUE} before the first. */
     public int getListedBrokerCount() {
@@ -13,14 +12,5 @@ public final class MetadataRequestState {
 
     public void setListedBrokerCount(int count) {
         listedBrokerCount = count;
-    }
-
-    /** Returns whether a request has named topics without allowing their creation, as a librdkafka consumer's does. */
-    public boolean hasConsumerRequest() {
-        return consumer;
-    }
-
-    public void recordConsumerRequest() {
-        consumer = true;
     }
 }

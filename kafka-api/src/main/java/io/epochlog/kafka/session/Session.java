@@ -362,7 +362,8 @@ public final class Session implements ClientSession {
     }
 
     void closeIfOutputStalled() {
-        if (unsentBytes > 0) {
+        if (unsentBytes > 0
+                && context.budget().selectResponseAccount(unsentBytes).getReservationCount() > 0) {
             connection.closeIfOutputStalled();
         }
     }
@@ -463,6 +464,9 @@ public final class Session implements ClientSession {
 
     private void setUnsentBytes(long sizeBytes) {
         context.budget().responses().addBytes(sizeBytes - unsentBytes);
+        // Adding first grants no reservation for bytes that are still unsent.
+        context.budget().selectResponseAccount(sizeBytes).addBytes(sizeBytes);
+        context.budget().selectResponseAccount(unsentBytes).addBytes(-unsentBytes);
         unsentBytes = sizeBytes;
     }
 

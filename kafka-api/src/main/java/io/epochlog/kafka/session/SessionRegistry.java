@@ -21,7 +21,7 @@ public final class SessionRegistry {
     private final LocalReplicas replicas;
     private final MemoryAccount appends;
     private final MemoryAccount requests;
-    private final MemoryAccount responses;
+    private final MemoryBudget budget;
     private final RefusalLog refusals;
     private final Metrics.Counter producerPauses;
     private final Metrics.Counter unavailableCloses;
@@ -42,7 +42,7 @@ public final class SessionRegistry {
         refusals = context.refusals();
         appends = context.budget().appends();
         requests = context.budget().requests();
-        responses = context.budget().responses();
+        budget = context.budget();
         NodeRuntime runtime = context.runtime();
         responseQueue = new ResponseQueue(runtime.loop());
         probeFilter = new VersionProbeFilter(runtime.loop());
@@ -155,7 +155,9 @@ public final class SessionRegistry {
 
     /** Clients that have stopped reading must not keep the memory for which others' responses wait. */
     private void closeStalledReaders() {
-        if (responses.getReservationCount() > 0) {
+        if (budget.mediumResponses().getReservationCount()
+                        + budget.largeResponses().getReservationCount()
+                > 0) {
             listSessions().forEach(Session::closeIfOutputStalled);
         }
     }

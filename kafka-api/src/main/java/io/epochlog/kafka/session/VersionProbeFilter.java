@@ -3,6 +3,7 @@ package io.epochlog.kafka.session;
 import io.epochlog.runtime.EventLoop;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -14,7 +15,10 @@ final class VersionProbeFilter {
     private static final Set<ApiKeys> PROBED_APIS =
             EnumSet.of(ApiKeys.LIST_GROUPS, ApiKeys.FIND_COORDINATOR, ApiKeys.METADATA);
 
-    /** For this long after an outage, such a request counts as a probe whatever its client ID. */
+    /** The default IDs of related clients that do not probe, and send these versions as ordinary requests. */
+    private static final Pattern EXEMPT_CLIENT_IDS = Pattern.compile("aiokafka-|kafka-python-(1\\.|2\\.0\\.)");
+
+    /** For this long after an outage, such a request counts as a probe also with an application's own client ID. */
     private static final long PROBE_WINDOW_MS = 3_000;
 
     /** Just below the sum of kafka-python's two ApiVersions timeouts, and the watchdog's timeout. */
@@ -46,10 +50,11 @@ final class VersionProbeFilter {
     }
 
     boolean isProbe(Exchange firstExchange) {
+        String clientId = String.valueOf(firstExchange.getClientId());
         recordProgress();
         return firstExchange.getVersion() == 0
                 && PROBED_APIS.stream().anyMatch(firstExchange::hasApiKey)
-                && (progressMs < windowEndMs
-                        || String.valueOf(firstExchange.getClientId()).startsWith("kafka-python"));
+                && !EXEMPT_CLIENT_IDS.matcher(clientId).lookingAt()
+                && (progressMs < windowEndMs || clientId.startsWith("kafka-python"));
     }
 }

@@ -11,6 +11,7 @@ import io.epochlog.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -59,6 +60,17 @@ class FetchFairnessTest {
         assertThat(answered).isEqualTo(consumers.subList(1, 3));
         answered.forEach(consumer -> assertThat(receiveOffsets(consumer)).containsExactly(0L));
         assertThat(fixture.cluster.readGauge(1, "kafka_unsent_response_bytes")).isZero();
+    }
+
+    @Test
+    void ordinaryBatchDoesNotWaitBehindLargeOnes() {
+        LargeBatchFixture fixture = new LargeBatchFixture();
+        fixture.startFetch();
+        TestClient client = fixture.cluster.connectClient(1);
+        client.produceRecords(fixture.topic, 1, 0, 1, 1_000_000);
+        client.sendRequest(Requests.createFetch(fixture.topic, Requests.createPosition(1, 0)));
+
+        assertThat(receiveOffsets(client)).containsExactly(0L);
     }
 
     @Test
@@ -134,14 +146,14 @@ class FetchFairnessTest {
         return Requests.listOffsets(result);
     }
 
-    /** One batch of 500 KB, and a client whose unsent responses exceed the budget. */
+    /** One batch of 3 MB, and a client whose unsent responses exceed the budget. */
     private static final class LargeBatchFixture {
         final TestCluster cluster = new TestCluster(KafkaApiSettings.DEFAULTS, StorageSettings.DEFAULTS);
-        final Topic topic = cluster.createTopic("events", 1);
+        final Topic topic = cluster.createTopic("events", 2, Map.of("max.message.bytes", "4000000"));
         final TestClient slowReader = cluster.connectClient(1);
 
         LargeBatchFixture() {
-            slowReader.produceRecords(topic, 0, 0, 1, 500_000);
+            slowReader.produceRecords(topic, 0, 0, 1, 3_000_000);
             slowReader.setUnsentBytes(100 * MIB);
         }
 

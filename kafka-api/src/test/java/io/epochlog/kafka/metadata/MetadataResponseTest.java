@@ -20,6 +20,8 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Clients replace their cache with each Metadata response, so none may be incomplete. */
 class MetadataResponseTest {
@@ -69,15 +71,16 @@ class MetadataResponseTest {
 
     @Test
     void keepsFailedBrokerBrieflyOnlyForLibrdkafkaConsumers() {
-        cluster.createTopic("events", 1);
+        Topic topic = cluster.createTopic("events", 1);
         TestClient consumer = connectClient("librdkafka");
+        consumer.fetchPartition(topic, Requests.createPosition(0, 0));
         TestClient admin = connectClient("confluent-kafka-python");
         cluster.controller.setBrokerLive(3, false);
         cluster.simulation.runForMs(3_000);
 
         assertThat(countBrokers(consumer, "events")).isEqualTo(3);
         assertThat(countBrokers(consumer)).isEqualTo(3);
-        assertThat(countBrokers(admin)).isEqualTo(2);
+        assertThat(countBrokers(admin, "events")).isEqualTo(2);
         assertThat(admin.callApi(Requests.createMetadata("events"), MetadataResponseData.class)
                         .brokers())
                 .hasSize(2);
@@ -85,6 +88,19 @@ class MetadataResponseTest {
 
         cluster.simulation.runForMs(8_000);
         assertThat(countBrokers(consumer, "events")).isEqualTo(2);
+    }
+
+    /** This request equals an admin client's DescribeTopics, which must not get the failed broker. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void keepsFailedBrokerForLibrdkafkaConsumerThatFetchesFromAnotherBroker() {
+        Topic topic = cluster.createTopic("events", 1);
+        cluster.moveLeader(topic, 0, 3);
+        TestClient consumer = connectClient("librdkafka");
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(100);
+
+        assertThat(countBrokers(consumer, "events")).isEqualTo(3);
     }
 
     @Test

@@ -218,6 +218,14 @@ class SaslTest {
     }
 
     @Test
+    void refusesBootstrapPasswordAfterDeletionThroughAnotherBroker() {
+        putUser("admin", SecuritySettings.createVerifiers("stored"));
+        putUser("admin", Map.of());
+
+        assertThat(authenticatePlain("\0admin\0" + PASSWORD)).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED);
+    }
+
+    @Test
     void refusesDisabledMechanismAndTokenWithoutHandshake() {
         SaslHandshakeResponseData response = cluster.connectClient(1)
                 .callApi(new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"), SaslHandshakeResponseData.class);

@@ -28,6 +28,8 @@ class VersionProbeTest {
                 .isTrue();
         assertThat(isProbeRefused(negotiated, apiKey, "kafka-python-2.0.2")).isFalse();
         assertThat(isProbeRefused(cluster.connectClient(1), apiKey, "monitor")).isFalse();
+        assertThat(isProbeRefused(cluster.connectClient(1), apiKey, "kafka-python-2.0.2"))
+                .isFalse();
     }
 
     @Test
@@ -39,6 +41,9 @@ class VersionProbeTest {
         cluster.connectClient(1).callApi(Requests.createMetadata(), MetadataResponseData.class);
         assertThat(isProbeRefused(cluster.connectClient(1), ApiKeys.METADATA, "billing"))
                 .isTrue();
+
+        assertThat(isProbeRefused(cluster.connectClient(1), ApiKeys.METADATA, "aiokafka-producer-1"))
+                .isFalse();
 
         cluster.simulation.runForMs(3_000);
         assertThat(isProbeRefused(cluster.connectClient(1), ApiKeys.METADATA, "billing"))

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -30,6 +31,10 @@ final class HttpListener {
     static final int MAX_CONNECTIONS = 64;
 
     private static final long CONNECTION_TIMEOUT_MS = 30_000;
+
+    /** Shell probes end lines with LF alone, and browsers send all cookies of the host. */
+    private static final HttpDecoderConfig DECODER_CONFIG =
+            new HttpDecoderConfig().setStrictLineParsing(false).setMaxHeaderSize(64 * 1024);
 
     private final IoLoop loop;
     private final Function<HttpRequest, FullHttpResponse> handler;
@@ -66,7 +71,7 @@ final class HttpListener {
         }
         waitingChannels.add(channel);
         Timer timer = loop.scheduleMs(CONNECTION_TIMEOUT_MS, () -> Sockets.closeChannel(channel));
-        channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
+        channel.pipeline().addLast(new HttpServerCodec(DECODER_CONFIG), new RequestHandler());
         var _ = loop.getNettyLoop().register(channel);
         var _ = channel.closeFuture().addListener(_ -> {
             timer.cancel();

@@ -124,9 +124,11 @@ class MonitoringServerTest {
     }
 
     @Test
-    void answersHeadRequestOfClientThatHasShutDownItsOutput() throws Exception {
+    void answersLooseHeadRequestOfClientThatHasShutDownItsOutput() throws Exception {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
-            socket.getOutputStream().write("HEAD /health/live HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            socket.getOutputStream()
+                    .write(("HEAD /health/live HTTP/1.0\nCookie: " + "x".repeat(9_000) + "\n\n")
+                            .getBytes(StandardCharsets.UTF_8));
             socket.shutdownOutput();
 
             assertThat(socket.getInputStream())
