@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A request that is delayed on its connection never undoes a change from another connection. */
 class ChangeOrderTest {
@@ -116,6 +118,21 @@ class ChangeOrderTest {
 
         assertRefused(delayed, createRetentionChange(topicId, 1_000));
         assertAccepted(origin, createRetentionChange(topicId, 1_000));
+    }
+
+    /** The controller receives the same as for a deletion that this client sent before the recreation. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void acceptsRecordDeletionFromClientThatRecreatedTheTopicOverAnotherConnection() {
+        UUID oldTopicId = cluster.createTopic("events", 1);
+        RequestOrigin leaderConnection = openConnection();
+        sendChange(openConnection(), new ControllerRequest.DeleteTopic(oldTopicId));
+        PartitionId partitionId = new PartitionId(cluster.createTopic("events", 1), 0);
+
+        assertAccepted(
+                leaderConnection,
+                new ControllerRequest.DeleteRecords(
+                        partitionId, cluster.getPartition(partitionId).epoch(), 1));
     }
 
     private RequestOrigin openConnection() {

@@ -15,7 +15,6 @@ import io.epochlog.testkit.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,15 +67,21 @@ class FaultSimulationTest {
         TestCluster cluster = new TestCluster(seed, 5, SETTINGS);
         UUID topicId = cluster.createTopic("t", 5);
         Map<Long, List<MetadataRecord>> imagesByIndex = new HashMap<>();
-        Set<Integer> unconfirmedIds = new HashSet<>();
+        // An entry that confirms a broker need not change the image, so the first set at each index is the image's own.
+        Map<Long, Set<Integer>> unconfirmedIdsByIndex = new HashMap<>();
+        cluster.simulation.addStepHook(() -> cluster.controllers
+                .values()
+                .forEach(controller -> unconfirmedIdsByIndex.putIfAbsent(
+                        controller.getImage().getIndex(), controller.getUnconfirmedBrokerIds())));
         for (int step = 0; step < 60; step++) {
             injectFault(cluster, topicId);
             cluster.runForMs(1L << cluster.simulation.getRandom().nextInt(12));
-            cluster.controllers
-                    .values()
-                    .forEach(controller -> unconfirmedIds.addAll(controller.getUnconfirmedBrokerIds()));
+
             for (TestBroker broker : cluster.brokers.values()) {
-                broker.updates.forEach(update -> checkUpdate(update, imagesByIndex, unconfirmedIds));
+                broker.updates.forEach(update -> checkUpdate(
+                        update,
+                        imagesByIndex,
+                        unconfirmedIdsByIndex.getOrDefault(update.image().getIndex(), Set.of())));
                 broker.updates.clear();
             }
         }

@@ -14,6 +14,8 @@ import io.epochlog.metadata.control.PartitionProposal;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** R8 and R9. Brokers 1, 2 and 3 are the replicas A, B and C; broker 4 only carries the operator's requests. */
 class RecoveryElectionTest {
@@ -158,6 +160,22 @@ class RecoveryElectionTest {
 
         declareLost(1);
         cluster.waitUntil(() -> getState().leader() != null);
+    }
+
+    /** The controllers cannot distinguish this from a backup after which the two silent replicas formed the ISR. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void threeOfFiveReplicasElectLeaderAfterTotalOutage() {
+        TestCluster largeCluster = new TestCluster(5);
+        PartitionId largeId = largeCluster.createPartition(1, 2, 3, 4, 5);
+        TestCluster.CONTROLLER_IDS.forEach(
+                id -> largeCluster.simulation.getNode(id).kill());
+        largeCluster.brokers.values().forEach(broker -> broker.node.kill());
+        TestCluster.CONTROLLER_IDS.forEach(largeCluster::startController);
+        largeCluster.startBrokers(1, 2, 3);
+        largeCluster.runForMs(10_000);
+
+        assertThat(largeCluster.getLeaderId(largeId)).isEqualTo(1);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.epochlog.simulator;
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -38,6 +39,7 @@ final class RestoreOperator {
     private int recoveringId;
     private int recoveredGeneration;
     private boolean restored;
+    private List<MetadataRecord.BeginActivation> activationsBeforeRestore = List.of();
     private List<Integer> absentBrokerIds = List.of();
     private long faultsEndMs = Long.MAX_VALUE;
 
@@ -81,6 +83,7 @@ final class RestoreOperator {
 
         if (isRecoveryPossible() && !backups.isEmpty()) {
             restored = true;
+            activationsBeforeRestore = cluster.getImage().getHistory().activations();
             cluster.restoreControllers(backups.get(random.nextInt(backups.size())));
         }
     }
@@ -132,6 +135,7 @@ final class RestoreOperator {
     private void pollCluster() {
         simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
         if (attempt == null) {
+            restored &= !isRestoreAccepted();
             if ((restored || isRecoveredLogLost() || isRefusedByAbsentBroker() || isConfirmationOverdue())
                     && cluster.findInactiveReason() != null) {
                 restored = true;
@@ -168,6 +172,20 @@ final class RestoreOperator {
         String reason = String.valueOf(cluster.findInactiveReason());
         return cluster.getImage().getGeneration() < recoveredGeneration
                 && (reason.contains("are halted") || reason.contains("have no metadata"));
+    }
+
+    /** A backup that lacks nothing that any broker has seen needs no recovery, and must not justify a later one. */
+    private boolean isRestoreAccepted() {
+        long activationId = cluster.getImage().getHistory().getActivationId();
+        return cluster.isHealthy()
+                && activationsBeforeRestore.stream().noneMatch(activation -> activation.activationId() == activationId)
+                && cluster.getRunningBrokers().stream()
+                        .allMatch(broker -> broker.node()
+                                        .getController()
+                                        .getImage()
+                                        .getHistory()
+                                        .getActivationId()
+                                == activationId);
     }
 
     /** A broker that took no part in the recovery can have a change that the others lacked. */

@@ -149,7 +149,7 @@ public final class SimulatedNode {
         return maxProtocolVersion;
     }
 
-    boolean isPowered() {
+    public boolean isPowered() {
         return powered;
     }
 

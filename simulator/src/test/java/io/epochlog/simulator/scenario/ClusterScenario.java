@@ -140,11 +140,14 @@ final class ClusterScenario extends Scenario {
         ControllerRequest election = new ControllerRequest.ForceElection(PARTITION_ID, survivorId);
         ControllerReply reply = callController(survivorId, election);
         if (reply instanceof ControllerReply.Failure failure
-                && failure.message().contains("may still acknowledge")) {
+                && failure.message().contains("may still acknowledge")
+                && getState().isr().stream()
+                        .noneMatch(member -> getNode(member.brokerId()).isPowered())) {
             // A host without power cannot show that its process has ended.
-            callController(
-                    survivorId,
-                    new ControllerRequest.DeclareLost(getState().isr().getFirst()));
+            assertThat(callController(
+                            survivorId,
+                            new ControllerRequest.DeclareLost(getState().isr().getFirst())))
+                    .isInstanceOf(ControllerReply.Success.class);
             reply = callController(survivorId, election);
         }
         assertThat(reply).isInstanceOf(ControllerReply.Success.class);
