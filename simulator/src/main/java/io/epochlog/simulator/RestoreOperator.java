@@ -39,6 +39,9 @@ final class RestoreOperator {
     private int recoveringId;
     private int recoveredGeneration;
     private boolean restored;
+    /** The users that the image must have once the last recovery has taken effect. */
+    private Set<String> expectedUserNames = Set.of();
+
     private List<MetadataRecord.BeginActivation> activationsBeforeRestore = List.of();
     private List<Integer> absentBrokerIds = List.of();
     private long faultsEndMs = Long.MAX_VALUE;
@@ -136,13 +139,22 @@ final class RestoreOperator {
         simulation.scheduleMs(POLL_INTERVAL_MS, this::pollCluster);
         if (attempt == null) {
             restored &= !isRestoreAccepted();
+            MetadataImage image = cluster.getImage();
+            if (!restored
+                    && image.getGeneration() == recoveredGeneration
+                    && image.getHistory().isGenerationStable()) {
+                checkUsers(image);
+            }
             if ((restored || isRecoveredLogLost() || isRefusedByAbsentBroker() || isConfirmationOverdue())
                     && cluster.findInactiveReason() != null) {
                 restored = true;
                 startAttempt();
             }
         } else if (attempt.state() == Future.State.SUCCESS) {
-            checkUsers(attempt.resultNow().image());
+            expectedUserNames = Set.copyOf(acknowledgedUserNames);
+            if (attempt.resultNow().absentBrokerIds().isEmpty()) {
+                checkUsers(attempt.resultNow().image());
+            }
             recoveredGeneration = attempt.resultNow().generation();
             absentBrokerIds = attempt.resultNow().absentBrokerIds();
             attempt = null;
@@ -203,12 +215,12 @@ final class RestoreOperator {
     }
 
     private void checkUsers(MetadataImage image) {
-        if (!image.getSecurity().getUserNames().containsAll(acknowledgedUserNames)) {
+        if (!image.getSecurity().getUserNames().containsAll(expectedUserNames)) {
             throw new PromiseViolation(
                     "P1",
                     null,
-                    "the recovered image has users=" + image.getSecurity().getUserNames() + ", but "
-                            + acknowledgedUserNames + " were acknowledged");
+                    "the recovered image has users=" + image.getSecurity().getUserNames() + ", but " + expectedUserNames
+                            + " were acknowledged");
         }
     }
 
