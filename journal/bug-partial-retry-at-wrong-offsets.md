@@ -5,7 +5,8 @@
 **Cause.** If a batch's records did not have consecutive offsets, the leader answered success with base offset -1. librdkafka's
 `rd_kafka_msgq_set_metadata` adds each record's index to any base offset.
 
-**Fix.** Such a batch fails, and its remainder is not appended.
+**Fix.** Such a batch fails, and its remainder is not appended. That refused KafkaJS for good when an application resent stored records with
+new ones, as a tester (a model) showed. A retry with new timestamps, which librdkafka never sends, therefore still gets -1.
 
 **Tests.** `RetryEvidenceTest.failsStoredRecordsWithoutConsecutiveOffsets`, `ProducerSequenceTest.appendsRemainderOfOverlappingRetry`.
 

@@ -11,6 +11,9 @@ only if the record counts matched. `SequencePolicy` appended a suspect after one
 by their highest timestamp, which the log now stores; that part comes from unreleased work, and ends the needless failures of W1 and W3.
 `docs/producers.md` argues which batches can be originals.
 
+The first fix suspected every deleted batch of the producer's epoch. A tester (a model) showed that one oversized record then stopped a producer
+whenever another's deleted timestamp was higher. Ten later batches now show that the deleted ones were answered.
+
 | Rejected | Why |
 |---|---|
 | The producer's last 16 batches | Java writes to a new leader while a batch waits at the former one, so an original can be thousands of batches old |
@@ -23,5 +26,17 @@ producers with each of the three triggers, and 91 with wrong acknowledgements. `
 stored, and allows for an unseen record only at an unseen offset that was free when it was sent (T4).
 
 **Cost.** Some producers fail until they are replaced; `docs/producers.md` lists them, and the simulated application replaces
-its producer in those cases. `ConflictCheck` accepts a failure in a new epoch once any batch of an earlier one is deleted. New records that equal
+its producer in those cases. New records that equal
 a possible original fail. The index scan has no bound now, only the reads do. Feature version 3 stores the timestamp.
+
+The simulator still accepts more failures than the rule requires:
+
+| Accepted | Why |
+|---|---|
+| Any batch under a deleted batch's sequences | It does not model which digests exist |
+| A new epoch's batch that is not newer than every committed record, after a deletion, unless a sequence 0 or ten batches at the only leader are retained | The log's bound comes from whole segments, and brokers' clocks jump |
+| A replacement of the producer after ten such failures, if its timestamps do not ascend or the run began below feature version 3 | The failures need not end |
+| After a loss of producer state in any partition, a possible retry of deleted records | The counter has no partition |
+
+**Open.** With retention under two minutes, even default timestamps fail in a new epoch for up to an hour after the upgrade, because no
+bound was stored (as in `newEpochContinuesWithTheTimestampOfDeletedRecords`, expected to fail).

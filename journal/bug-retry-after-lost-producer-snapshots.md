@@ -15,4 +15,5 @@ aiokafka producers without a retained batch fail until they are replaced. The re
 
 **Open.** KafkaJS's retry of its first batch has sequence 0 and new timestamps, as a new producer's batch has. Only refusing all new
 producers would exclude it (`firstBatchWithNewTimestampConflictsAfterEverySnapshotIsLost`, expected to fail). For the same reason the
-bound is at most the broker's time, and ends.
+refusals end after an hour. Before feature version 3 a restart forgets the loss, and an estimated bound is lowered to the broker's time.
+The first fix lowered every bound, and a tester (a model) duplicated a record with a clock five minutes ahead.

@@ -15,11 +15,14 @@ batches. Without one the batch fails, and `DUPLICATE_SEQUENCE_NUMBER` is never s
 
 **Tests.** `RetryEvidenceTest`, `DeletedBatchMatchTest`, and the simulator's `ROLL_BACK` producers.
 
-**Cost.** Up to 128 reads per drop of segments, and about 20 bytes per digest, in feature version 3. A true retry of a deleted batch
+**Cost.** In feature version 3, a drop of segments reads up to 256 MiB of them within its checkpoint, and a digest takes about 20 bytes.
+Neither was measured. A first limit of 128 digests stopped a repeated `quarantine restore`, as a tester (a model) showed.
+Before finalization there are no digests. A true retry of a deleted batch
 without a digest now fails. A client that reuses such a batch's sequence is still refused until it is replaced
-(`reusedSequenceIsRecognizedBeyondTheLimitOfDigests`, expected to fail).
+(`appendsNewRecordsUnderSequenceOfDeletedBatchWithoutDigest`, expected to fail).
 
-**Open.** Equal records under a reused sequence are still taken for a retry (L10). KafkaJS's retry sends the same bytes, so no
+**Open.** KafkaJS is refused while each batch is partly equal to the failed one, since that can also be a retry
+(`appendsPartlyEqualBatchUnderReusedSequence`, expected to fail). Equal records under a reused sequence are still taken for a retry (L10). KafkaJS's retry sends the same bytes, so no
 answer is right for both (`appendsEqualRecordsUnderReusedSequence`, expected to fail).
 
 A first simulated producer also gave up batches that were still in flight, and reused their sequence on the same connection. One seed then

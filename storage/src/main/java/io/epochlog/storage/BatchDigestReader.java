@@ -14,11 +14,9 @@ import org.slf4j.LoggerFactory;
  * is bounded, and a retry of a batch without a digest fails. Confined to the thread of {@code reader}; blocks.
  */
 final class BatchDigestReader {
-    static final int MAX_BATCH_COUNT = 65_536;
-
     private static final Logger LOG = LoggerFactory.getLogger(BatchDigestReader.class);
-    private static final long MAX_DECODED_BYTES = 64 << 20;
-    private static final int MAX_READ_COUNT = 2_048;
+    private static final long MAX_DECODED_BYTES = 256 << 20;
+    private static final int MAX_READ_COUNT = 8_192;
 
     /** One read serves all small batches that follow each other. */
     private static final int READ_BYTES = 32 << 10;
@@ -28,7 +26,6 @@ final class BatchDigestReader {
     private final StoredLog log;
     private ByteBuffer readBatches = ByteBuffer.allocate(0);
     private int readCount;
-    private int batchCount;
     private long decodedBytes;
 
     BatchDigestReader(SegmentReader reader, PartitionId partitionId, StoredLog log) {
@@ -54,8 +51,10 @@ final class BatchDigestReader {
     }
 
     /** Adds the digests of {@code batches} to those of {@code entriesByProducerId} that list them. */
-    void addCachedDigests(Map<Long, ProducerEntry> entriesByProducerId, List<ByteBuffer> batches) {
-        for (ByteBuffer batch : batches) {
+    void addCachedDigests(Map<Long, ProducerEntry> entriesByProducerId, ByteBuffer batches) {
+        for (int position = 0; position < batches.limit(); ) {
+            ByteBuffer batch = batches.slice(position, BatchHeader.getBatchSize(batches, position));
+            position += batch.limit();
             ProducerEntry entry = entriesByProducerId.get(BatchHeader.getProducerId(batch, 0));
             if (entry != null && decodedBytes < MAX_DECODED_BYTES) {
                 setDigest(entry, batch);
@@ -64,7 +63,7 @@ final class BatchDigestReader {
     }
 
     private boolean hasBudget() {
-        return batchCount < MAX_BATCH_COUNT && readCount < MAX_READ_COUNT && decodedBytes < MAX_DECODED_BYTES;
+        return readCount < MAX_READ_COUNT && decodedBytes < MAX_DECODED_BYTES;
     }
 
     private ByteBuffer readBatch(long offset) throws DamagedDataException {
@@ -80,7 +79,6 @@ final class BatchDigestReader {
     }
 
     private void addDigest(ProducerEntry entry, long offset) {
-        batchCount++;
         try {
             setDigest(entry, readBatch(offset));
         } catch (DamagedDataException e) {

@@ -3,24 +3,24 @@ package io.epochlog.storage;
 import io.epochlog.metadata.PartitionId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R11: a log's state as of its log start. The constructor runs on the state thread, and {@link #createSnapshot} in a
  * task of {@link ProducerFiles}.
  */
 final class SnapshotCapture {
-    private static final int MAX_COPIED_BYTES = 4 << 20;
+    private static final int MAX_COPIED_BYTES = 64 << 20;
 
     private final PartitionId partitionId;
     private final long logStartOffset;
     private final List<EpochEntry> history;
     private final StoredLog storedLog;
     private final CachedBatches cachedBatches;
-    private final List<ByteBuffer> unflushedBatches = new ArrayList<>();
+    private @Nullable ByteBuffer unflushedBatches;
 
     SnapshotCapture(LogState log) {
         this(log, log.getLogStartOffset());
@@ -37,16 +37,16 @@ final class SnapshotCapture {
 
     /** Copies the last deleted batches that only the cache holds, for their digests. Runs on the state thread. */
     void copyUnflushedBatches(LogState log, CacheView view) {
-        long copiedBytes = 0;
         int endIndex = cachedBatches.findIndex(logStartOffset);
-        int firstIndex = Math.max(0, endIndex - BatchDigestReader.MAX_BATCH_COUNT);
-        for (int index = endIndex - 1; index >= firstIndex && copiedBytes < MAX_COPIED_BYTES; index--) {
-            ByteBuffer batch =
-                    log.readCached(view, cachedBatches.getBaseOffset(index), cachedBatches.getBaseOffset(index + 1), 0);
-            if (batch != null) {
-                unflushedBatches.add(batch);
-                copiedBytes += batch.limit();
-            }
+        long endBytes = cachedBatches.getCumulativeBytes(endIndex);
+        int firstIndex = Search.countPrefix(
+                endIndex, index -> endBytes - cachedBatches.getCumulativeBytes(index) > MAX_COPIED_BYTES);
+        if (firstIndex < endIndex) {
+            unflushedBatches = log.readCached(
+                    view,
+                    cachedBatches.getBaseOffset(firstIndex),
+                    cachedBatches.getBaseOffset(endIndex),
+                    MAX_COPIED_BYTES);
         }
     }
 
@@ -67,7 +67,9 @@ final class SnapshotCapture {
                         index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
             }
         }
-        new BatchDigestReader(reader, partitionId, producerSource).addCachedDigests(overlay, unflushedBatches);
+        if (unflushedBatches != null) {
+            new BatchDigestReader(reader, partitionId, producerSource).addCachedDigests(overlay, unflushedBatches);
+        }
         return buildSnapshot(
                 offset,
                 new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));

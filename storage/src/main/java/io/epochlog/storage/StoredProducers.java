@@ -164,15 +164,10 @@ record StoredProducers(
         return writer.getPolicy().featureVersion() >= FeatureVersion.V3;
     }
 
-    /** The recent snapshot has no digests of its own batches, so it serves only if it is large or the other data is damaged. */
+    /** The recent snapshot has no digests of its own batches, so it serves only if the other data is damaged. */
     private <T> T runDigestQuery(long offset, ProducerRunWriter writer, Query<T, IOException> query)
             throws DamagedDataException, IOException {
-        ProducerSnapshot recent = log.recentProducers();
-        if (storesDigests(writer)
-                && isRecentSnapshotBefore(offset)
-                && recent.listRuns().stream()
-                        .noneMatch(run -> run.offset() > log.start().offset()
-                                && run.entryCount() >= BatchDigestReader.MAX_BATCH_COUNT)) {
+        if (storesDigests(writer) && isRecentSnapshotBefore(offset)) {
             try {
                 return query.computeFrom(log.startProducers());
             } catch (DamagedDataException e) {

@@ -105,6 +105,10 @@ class ProducerScaleTest {
             waitForMetric("storage_repairs_total");
             reportStep("repair of the deleted producer files");
             verifyRetries();
+            // Like a stock client, it retries the refused batch on its connection before it sends the next.
+            assertThat(leader.produceBatches(PARTITION, ShortLivedProducers.createBatch(producerId, 0))
+                            .baseOffset())
+                    .isEqualTo(sampledOffsets.get(producerId));
             assertThat(leader.produceBatches(PARTITION, ShortLivedProducers.createBatch(producerId, 1))
                             .baseOffset())
                     .as("offset of the first record after one of each producer")

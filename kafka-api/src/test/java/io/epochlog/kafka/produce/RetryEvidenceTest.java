@@ -144,6 +144,17 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void appendsPartlyEqualBatchUnderReusedSequence() {
+        sendBatch(0, 0, "ab");
+        timestampMs++;
+        sendBatch(0, 0, "ax");
+        sendBatch(0, 0, "ax");
+        cluster.simulation.runForMs(1_000);
+        assertThat(readValues()).isEqualTo("abax");
+    }
+
+    @Test
     void judgesDeletedRecordsByTheLowestTimestampOfTheBatch() {
         assertResult(0, 0, "a", "0");
         deleteAllRecords();
