@@ -68,7 +68,9 @@ final class AssignmentAcknowledgements {
         if (progress == null) {
             return heartbeat.get();
         }
-        boolean awaitedReport = !progress.unacknowledged.isEmpty();
+        Set<TopicIdPartition> previousUnacknowledged = progress.unacknowledged;
+        Set<TopicIdPartition> previousWithdrawn = progress.withdrawn;
+        boolean awaitedReport = !previousUnacknowledged.isEmpty();
         if (previous != null && awaitedReport) {
             correctReport(previous, request, progress);
         }
@@ -77,6 +79,13 @@ final class AssignmentAcknowledgements {
         if (response.assignment() != null
                 || (awaitedReport && !member.partitionsPendingRevocation().isEmpty())) {
             response.setAssignment(createAssignment(previous, member, progress));
+        }
+        if (!progress.unacknowledged.containsAll(previousUnacknowledged)
+                || !previousWithdrawn.containsAll(progress.withdrawn)) {
+            // Kafka's timeout covers one revocation, but a deferred one only starts now. A repeated report changes
+            // neither set,
+            // so a member that makes no progress is still fenced.
+            machine.restartRebalanceTimeout(member, progress.withdrawn.isEmpty() ? 0 : WITHDRAWAL_TIMEOUT_MS);
         }
         progressByMemberId.put(request.memberId(), progress);
         return response;

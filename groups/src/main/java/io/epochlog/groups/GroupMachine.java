@@ -150,6 +150,13 @@ final class GroupMachine {
         applyResult(KafkaInternals.prepareRebalance(manager, group, reason));
     }
 
+    /** Has no effect unless {@code member} has partitions to revoke. */
+    void restartRebalanceTimeout(ConsumerGroupMember member, long additionalDelayMs) {
+        scheduler.restartTimer(
+                GroupMetadataManager.groupRebalanceTimeoutKey(groupId, member.memberId()),
+                member.rebalanceTimeoutMs() + additionalDelayMs);
+    }
+
     /** Makes the next heartbeat compute a new target assignment. */
     void incrementGroupEpoch(ConsumerGroup group) {
         applyResult(new CoordinatorResult<Void, CoordinatorRecord>(
