@@ -2,7 +2,7 @@
 
 - **Found:** An independent tester (a model), with oversized metadata on one of two partitions (D20).
 - **Cause:** Validation and authorization removed the invalid entries and stored the rest.
-- **Fix:** Oversized metadata, an unknown partition or a denied topic refuses the whole commit.
-- **Failed attempt, open:** a position in a deleted topic is refused alone (`KnownGroupIssuesTest`). When it refused the whole commit, a default librdkafka consumer committed nothing in its other topic for the 25 s observed, since every automatic commit repeated that position.
-- **Test:** `CommittedOffsetsTest.refusesWholeCommitWithOneInvalidPartition`, `AuthorizationTest.deniesWholeCommitWithOneDeniedTopic`.
+- **Fix:** Oversized metadata or a negative partition index refuses the whole commit.
+- **Failed attempt, open:** a position in a deleted topic is refused alone (`KnownGroupIssuesTest`). When it refused the whole commit, a default librdkafka consumer committed nothing in its other topic for the 25 s observed, since every automatic commit repeated that position. [The same holds](bug-commits-blocked-by-obsolete-partition.md) for an absent partition and a denied topic.
+- **Test:** `CommittedOffsetsTest.refusesWholeCommitWithOneInvalidPartition`.
 - **Cost:** Kafka would store the valid entries.

@@ -61,8 +61,8 @@ final class OffsetCommitApi {
      * R12: stores every offset with its topic ID, also for versions that send names. The retention time of versions 2 to 4
      * is ignored, since offsets never expire.
      *
-     * <p>One invalid partition refuses the whole commit. A position in a deleted topic is refused alone, since
-     * automatic commits repeat it indefinitely, and would then store no progress in any other topic.
+     * <p>One invalid partition refuses the whole commit. A position that may be in a deleted topic is refused alone,
+     * since automatic commits repeat it indefinitely, and would then store no progress in any other topic.
      */
     private static OffsetCommitResponseData runCommit(
             Shard shard, RequestContext context, OffsetCommitRequestData request) {
@@ -76,18 +76,16 @@ final class OffsetCommitApi {
         Errors error = Errors.NONE;
         for (OffsetCommitRequestTopic requested : request.topics()) {
             TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
-            Errors deletionError = topic != null
-                    ? Errors.OFFSET_OUT_OF_RANGE
-                    : usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            Errors unknownTopicError = usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
             List<OffsetCommitRequestPartition> partitions = new ArrayList<>();
             for (OffsetCommitRequestPartition partition : requested.partitions()) {
-                if (topic == null
-                        || isInPredecessor(partition, shard.getTopics().getFirstEpoch(topic))) {
+                Errors deletionError = topic == null ? unknownTopicError : findDeletionError(shard, topic, partition);
+                if (deletionError != Errors.NONE) {
                     response.addPartition(
                             requested.topicId(), requested.name(), partition.partitionIndex(), deletionError);
                 } else {
                     partitions.add(partition);
-                    error = error == Errors.NONE ? findCommitError(topic, partition) : error;
+                    error = error == Errors.NONE ? findCommitError(partition) : error;
                 }
             }
             if (topic != null && !partitions.isEmpty()) {
@@ -108,6 +106,16 @@ final class OffsetCommitApi {
         return response.build().data();
     }
 
+    /** A recreated topic can have fewer partitions than its predecessor. */
+    private static Errors findDeletionError(Shard shard, TopicMetadata topic, OffsetCommitRequestPartition partition) {
+        if (partition.partitionIndex() >= topic.partitionCount()) {
+            return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+        }
+        return isInPredecessor(partition, shard.getTopics().getFirstEpoch(topic))
+                ? Errors.OFFSET_OUT_OF_RANGE
+                : Errors.NONE;
+    }
+
     /**
      * R12: returns whether the position is in a deleted topic of the same name. Offset 0 skips no record, and clients keep
      * the deleted topic's epoch when they truncate to it.
@@ -117,8 +125,8 @@ final class OffsetCommitApi {
         return epoch >= 0 && epoch < firstEpoch && partition.committedOffset() > 0;
     }
 
-    private static Errors findCommitError(TopicMetadata topic, OffsetCommitRequestPartition partition) {
-        if (!hasPartition(topic, partition.partitionIndex())) {
+    private static Errors findCommitError(OffsetCommitRequestPartition partition) {
+        if (partition.partitionIndex() < 0) {
             return Errors.UNKNOWN_TOPIC_OR_PARTITION;
         }
         String metadata = partition.committedMetadata();

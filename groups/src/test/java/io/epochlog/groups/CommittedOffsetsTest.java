@@ -150,11 +150,7 @@ class CommittedOffsetsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "-1, 0, UNKNOWN_TOPIC_OR_PARTITION",
-        "4, 0, UNKNOWN_TOPIC_OR_PARTITION",
-        "1, 4097, OFFSET_METADATA_TOO_LARGE"
-    })
+    @CsvSource({"-1, 0, UNKNOWN_TOPIC_OR_PARTITION", "1, 4097, OFFSET_METADATA_TOO_LARGE"})
     void refusesWholeCommitWithOneInvalidPartition(int partitionIndex, int metadataLength, Errors expectedError) {
         client.commitOffset(5, 0);
         OffsetCommitRequestData request = client.createCommit(9, 0, partitionIndex);
@@ -165,6 +161,16 @@ class CommittedOffsetsTest {
                 .extracting(partition -> Map.entry(partition.partitionIndex(), Errors.forCode(partition.errorCode())))
                 .containsExactly(Map.entry(0, expectedError), Map.entry(partitionIndex, expectedError));
         assertThat(client.fetchOffsets()).containsExactly(5L);
+    }
+
+    @Test
+    void storesOffsetsBesideThatOfAbsentPartition() {
+        OffsetCommitResponseData response = fixture.call(client.createCommit(9, 0, 4), 8);
+
+        assertThat(response.topics().getFirst().partitions())
+                .extracting(partition -> Map.entry(partition.partitionIndex(), Errors.forCode(partition.errorCode())))
+                .containsExactlyInAnyOrder(Map.entry(0, Errors.NONE), Map.entry(4, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        assertThat(client.fetchOffsets()).containsExactly(9L);
     }
 
     @Test

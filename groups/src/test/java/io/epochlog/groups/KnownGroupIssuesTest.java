@@ -74,6 +74,15 @@ class KnownGroupIssuesTest {
                 "a commit with an error has stored offset=9");
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void appliesNothingOfCommitThatFailsForAbsentPartition() {
+        OffsetCommitResponseData response = fixture.call(client.createCommit(9, 0, 2), 8);
+
+        assertThat(response.topics().getFirst().partitions()).anyMatch(partition -> partition.errorCode() != 0);
+        assertPromise(client.fetchOffsets().isEmpty(), "a commit with an error has stored offset=9");
+    }
+
     /** The other broker has answered before the move. The client repeats only this broker's request, after an outage. */
     @Test
     @ExpectedToFail(withExceptions = PromiseViolation.class)

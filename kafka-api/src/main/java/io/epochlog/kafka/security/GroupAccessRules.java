@@ -116,13 +116,6 @@ final class GroupAccessRules {
     private static void checkOffsetCommit(
             OffsetCommitRequestData request, AccessCheck<OffsetCommitResponseData> check) {
         check.denyRequest(check.findGroupError(AclOperation.READ, request.groupId()));
-        // A commit is atomic, so one denied topic denies all of it. Only unknown topic IDs remain to be removed.
-        request.topics().forEach(topic -> {
-            ApiError error = check.findTopicError(AclOperation.READ, topic.name(), topic.topicId());
-            if (error != null && error.error() == Errors.TOPIC_AUTHORIZATION_FAILED) {
-                check.denyRequest(error);
-            }
-        });
         check.removeDenied(
                 request.topics(),
                 topic -> check.findTopicError(AclOperation.READ, topic.name(), topic.topicId()),
