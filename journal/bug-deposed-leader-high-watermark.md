@@ -6,12 +6,14 @@
 
 **Cause.** The election follows 1 s of silence, and the old leader serves for 2 s. Fetch confirmed the leadership only for errors.
 
-**Fix.** Once the controller has not confirmed the broker for 800 ms, every Fetch confirms the leadership first.
+**Fix.** Once the controller has not confirmed the broker for 800 ms, or an ISR member is disconnected, every Fetch confirms the leadership first.
 
 **Test.** `ConsumerHazardsTest.failedLeaderReportsNoEndOfTheLog`.
 
 **Cost.** Without a controller, each Fetch takes one more round trip, to the ISR.
 
-**Attempts and remainder.** Still open: a leader that is cut off just as a reassignment removes it can state its old value for
+**Attempts and remainder.** A second tester showed that the first version missed reset connections
+(`leaderWhoseConnectionsAreResetReportsNoEndOfTheLog`).
+Still open: a leader that is cut off just as a reassignment removes it can state its old value for
 those 800 ms, and so can one under a shorter broker timeout. `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` is
 expected to fail. Confirming every Fetch would be exact, and adds that round trip always; it is left to try.

@@ -17,3 +17,8 @@ Records are copied as bytes. WAL files and extents are split by partition, and a
 
 **Cost.** The command also hashes records without a producer ID, and needs temporary space for the batches of quarantined WAL
 files.
+
+**Attempts and remainder.** A second tester flipped an epoch to a plausible value, which reordered the records, and deleted the start of
+a batch of gzip level 9, whose rest then exceeded the size limit. An epoch that contradicts its neighbors is now damage, and a part of a
+batch gets the highest level. A quarantined WAL file with damaged batches gives exit code 3 until it is removed, even if nothing is
+missing: the command cannot know what those batches held.

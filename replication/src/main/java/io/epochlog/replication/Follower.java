@@ -9,7 +9,9 @@ import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.OffsetRange;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.RangeRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.slf4j.Logger;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Follower implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final Phase FETCHING = new Fetching();
+    private static final long LOG_START_POLL_INTERVAL_MS = 5_000;
 
     private final ReplicationContext context;
     private final FollowerSession session;
@@ -185,20 +188,13 @@ final class Follower implements Role {
         // On a full disk, the records that the leader has deleted may occupy the space that the copy needs.
         leaderLogStartOffset = snapshot.offset();
         applyLeaderLogStart();
-        log.downloadSnapshot(
-                snapshot,
-                new RemoteRepairSource(
-                        context.runtime(),
-                        session.getLeaderId(),
-                        leader.profile().peerEndpoint()),
-                () -> !(phase instanceof Downloading),
-                downloaded -> {
-                    if (downloaded != null) {
-                        installSnapshot(downloaded);
-                    } else if (phase instanceof Downloading) {
-                        beginFetching();
-                    }
-                });
+        log.downloadSnapshot(snapshot, connectToLeader(leader), () -> !(phase instanceof Downloading), downloaded -> {
+            if (downloaded != null) {
+                installSnapshot(downloaded);
+            } else if (phase instanceof Downloading) {
+                beginFetching();
+            }
+        });
     }
 
     private void installSnapshot(LogSnapshot snapshot) {
@@ -314,6 +310,44 @@ final class Follower implements Role {
                                 sendFetchStart();
                             }
                         });
+        if (phase instanceof Verifying && !context.isOffsetsLog(log.getPartitionId())) {
+            pollLeaderLogStart();
+        }
+    }
+
+    /** A repair waits for space, which only the leader's log start can free, and that arrives only with a fetch. */
+    private void pollLeaderLogStart() {
+        if (!(phase instanceof Verifying)) {
+            return;
+        }
+        BrokerState leader = context.controller().getImage().findBroker(session.getLeaderId());
+        long startOffset = log.getLogStartOffset();
+        if (leader == null || !context.store().isDiskFull() || startOffset == log.getHighWatermark()) {
+            context.getLoop().scheduleMs(LOG_START_POLL_INTERVAL_MS, this::pollLeaderLogStart);
+            return;
+        }
+        int epoch = log.getEpochHistory().findEpochAt(startOffset);
+        long endOffset = Math.min(
+                log.getHighWatermark(),
+                log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()).offset());
+        connectToLeader(leader)
+                .readRange(
+                        new RangeRequest(log.getPartitionId(), new OffsetRange(startOffset, endOffset), epoch, true),
+                        copy -> {
+                            if (phase instanceof Verifying && copy != null && copy.inLog()) {
+                                leaderLogStartOffset = copy.deletedEndOffset();
+                                applyLeaderLogStart();
+                            }
+                            context.getLoop()
+                                    .scheduleMs(
+                                            log.getLogStartOffset() > startOffset ? 0 : LOG_START_POLL_INTERVAL_MS,
+                                            this::pollLeaderLogStart);
+                        });
+    }
+
+    private RemoteRepairSource connectToLeader(BrokerState leader) {
+        return new RemoteRepairSource(
+                context.runtime(), session.getLeaderId(), leader.profile().peerEndpoint());
     }
 
     private void sendFetchStart() {

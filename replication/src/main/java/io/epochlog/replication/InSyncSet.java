@@ -111,6 +111,15 @@ final class InSyncSet {
         return followers.stream().filter(FollowerProgress::isRequired).toList();
     }
 
+    boolean areMembersConnected() {
+        for (int index = 0; index < followers.size(); index++) {
+            if (followers.get(index).recorded && followers.get(index).getSubscription() == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** R10: returns whether every recorded member was heard recently. */
     boolean isInContact() {
         long nowMs = context.clock().getActiveMs();

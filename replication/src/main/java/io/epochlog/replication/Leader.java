@@ -118,7 +118,8 @@ final class Leader implements Role, PartitionLeader {
     @Override
     public boolean isRecentlyConfirmed() {
         return context.getLoop().getMonotonicMs() - context.controller().getLastConfirmationMs()
-                < RECENT_CONFIRMATION_MS;
+                        < RECENT_CONFIRMATION_MS
+                && isr.areMembersConnected();
     }
 
     @Override

@@ -108,6 +108,7 @@ final class PartitionQuarantine {
                 continue;
             }
             if ((damagedCount == 0 && isIsolated(fileBatches, index))
+                    || isEpochOutOfOrder(fileBatches, index)
                     || batch.position().epoch() > history.getLastEpoch()) {
                 problems.add(file.getLocation() + " has a batch with the damaged position " + batch.position());
             } else {
@@ -140,6 +141,18 @@ final class PartitionQuarantine {
     /** The CRC does not cover a batch's offset, and a wrong one would make a batch of the log look removed. */
     private static boolean isIsolated(List<RemovedBatch> fileBatches, int index) {
         return fileBatches.size() > 1 && !isContinuedAt(fileBatches, index) && !isContinuedAt(fileBatches, index + 1);
+    }
+
+    /** Nor does the CRC cover the epoch, by which batches are ordered. */
+    private static boolean isEpochOutOfOrder(List<RemovedBatch> fileBatches, int index) {
+        int minEpoch = isContinuedAt(fileBatches, index)
+                ? fileBatches.get(index - 1).position().epoch()
+                : 0;
+        int maxEpoch = isContinuedAt(fileBatches, index + 1)
+                ? fileBatches.get(index + 1).position().epoch()
+                : Integer.MAX_VALUE;
+        int epoch = fileBatches.get(index).position().epoch();
+        return minEpoch <= maxEpoch && (epoch < minEpoch || epoch > maxEpoch);
     }
 
     private static boolean isContinuedAt(List<RemovedBatch> fileBatches, int index) {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -23,6 +24,8 @@ import org.apache.kafka.common.utils.internals.Crc32C;
 final class RestoredBatches {
     private static final int CHECKSUM_END_POSITION = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
     private static final int BASE_TIMESTAMP_POSITION = 27;
+    /** Higher levels need windows that decoders can refuse. */
+    private static final int MAX_ZSTD_LEVEL = 19;
 
     private RestoredBatches() {}
 
@@ -65,7 +68,7 @@ final class RestoredBatches {
         ByteBufferOutputStream buffer = new ByteBufferOutputStream(batch.sizeInBytes());
         try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING);
                 DataOutputStream output = new DataOutputStream(
-                        Compression.of(batch.compressionType()).build().wrapForOutput(buffer, batch.magic()))) {
+                        selectCompression(batch.compressionType()).wrapForOutput(buffer, batch.magic()))) {
             int offsetDelta = 0;
             for (int index = 0; index < indexes.length(); index++) {
                 byte[] record = input.readNBytes(ByteUtils.readVarint(input));
@@ -77,6 +80,16 @@ final class RestoredBatches {
             throw new UncheckedIOException(e);
         }
         return buffer.buffer().flip();
+    }
+
+    /** The producer's level is unknown, and a lower one could exceed {@code max.message.bytes}. */
+    private static Compression selectCompression(CompressionType type) {
+        return switch (type) {
+            case GZIP -> Compression.gzip().level(type.maxLevel()).build();
+            case LZ4 -> Compression.lz4().level(type.maxLevel()).build();
+            case ZSTD -> Compression.zstd().level(MAX_ZSTD_LEVEL).build();
+            default -> Compression.of(type).build();
+        };
     }
 
     /** A record starts with one byte of attributes, its timestamp delta and its offset delta. */

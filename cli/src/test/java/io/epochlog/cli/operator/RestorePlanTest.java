@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -265,6 +267,34 @@ final class RestorePlanTest {
                 new PartitionQuarantine(readQuarantine().getLeaderLog(), OffsetGaps.NONE, List.of(file));
         new RestorePlan(quarantine, target, true).appendMissingRecords();
         assertThat(listValues()).doesNotContain("deleted");
+    }
+
+    @Test
+    void copyWithAPlausibleButDamagedEpochDoesNotChangeTheOrder() throws IOException {
+        restoreRecords(Stream.of(2, 3)
+                .map(epoch -> createFile(
+                        createBatch(2, 3, 0, 3, "a"), createBatch(epoch, 4, 0, 4, "b"), createBatch(2, 5, 0, 5, "c")))
+                .toArray(QuarantineFile[]::new));
+        assertThat(listValues()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void partOfABatchIsNoLargerThanTheBatch() throws IOException {
+        deletedOffset = 4;
+        String text =
+                new Random(1).ints(50_000, 0, 2).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+        ByteBuffer batch = MemoryRecords.withIdempotentRecords(
+                        3,
+                        Compression.gzip().level(9).build(),
+                        PRODUCER_ID,
+                        (short) 0,
+                        3,
+                        1,
+                        new SimpleRecord(1, Utils.utf8("a record that was deleted")),
+                        new SimpleRecord(1, Utils.utf8(text)))
+                .buffer();
+        restoreRecords(createFile(batch));
+        assertThat(log.getLast().limit()).isLessThanOrEqualTo(batch.limit());
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -144,7 +145,7 @@ final class ConsumerHazardsTest {
 
         KafkaTestClient client = scenario.connectClient(B);
         assertThat(client.findEpochEnd(1)).isEqualTo("OFFSET_NOT_AVAILABLE");
-        assertThat(client.fetchRecords(20, 1)).isEqualTo("OFFSET_NOT_AVAILABLE");
+        assertThat(client.fetchRecords(20, 1)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
         assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
     }
 
@@ -162,18 +163,24 @@ final class ConsumerHazardsTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog() {
-        String result = Scenario.runSetUp(() -> {
-            ScriptedScenario scenario = new ScriptedScenario();
-            scenario.startBrokers(A, B, C);
-            scenario.electLeader(1, A, B, C);
-            scenario.commitRecords(A, 10);
-            List.of(B, C).forEach(peerId -> scenario.simulation.getNetwork().partition(A, peerId));
-            scenario.controller.holdMetadata(A);
-            scenario.electLeader(2, B, C);
-            scenario.commitRecords(B, 1);
-            return scenario.connectClient(A).fetchRecords(10, -1);
-        });
+        String result = Scenario.runSetUp(() -> fetchFromReplacedLeader(false));
         assertThat(result).isNotEqualTo("offsets=[]");
+    }
+
+    @Test
+    void readsContinueWithoutControllersOverSlowLinks() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 1);
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                nodeId -> scenario.getNode(nodeId).kill());
+        scenario.runForMs(10_000);
+        scenario.simulation.getNetwork().setDelayNanos(200_000_000, 200_000_001);
+        assertThat(scenario.connectClient(A).fetchRecords(0, -1)).isEqualTo("offsets=[0]");
+    }
+
+    @Test
+    void leaderWhoseConnectionsAreResetReportsNoEndOfTheLog() {
+        assertThat(fetchFromReplacedLeader(true)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
     }
 
     private static ScriptedScenario startUncommittedEpoch(long highWatermark) {
@@ -183,5 +190,22 @@ final class ConsumerHazardsTest {
         scenario.getProxy(A).holdRecords(B);
         scenario.electLeader(2, B, A);
         return scenario;
+    }
+
+    /** The controller's last confirmation of broker A is recent throughout. */
+    private static String fetchFromReplacedLeader(boolean resetsConnections) {
+        ScriptedScenario scenario = new ScriptedScenario();
+        scenario.startBrokers(A, B, C);
+        scenario.electLeader(1, A, B, C);
+        scenario.commitRecords(A, 10);
+        if (resetsConnections) {
+            List.of(B, C).forEach(peerId -> scenario.simulation.getNetwork().resetConnections(A, peerId));
+            scenario.runForMs(2);
+        }
+        List.of(B, C).forEach(peerId -> scenario.simulation.getNetwork().partition(A, peerId));
+        scenario.controller.holdMetadata(A);
+        scenario.electLeader(2, B, C);
+        scenario.commitRecords(B, 1);
+        return scenario.connectClient(A).fetchRecords(10, -1);
     }
 }

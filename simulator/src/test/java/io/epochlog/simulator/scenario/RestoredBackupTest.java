@@ -147,6 +147,26 @@ final class RestoredBackupTest {
     }
 
     @Test
+    void damagedReplicaWithAFullDiskLearnsOfADeletion() throws IOException {
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        disk.restoreSnapshot(disk.captureSnapshot());
+        eraseSecondChunk(disk);
+        disk.setCapacityBytes(disk.getUsedBytes() + 60_000);
+        scenario.startBrokers(B);
+        scenario.runForMs(3_000);
+        assertThat(isRestoredBrokerInSync()).isFalse();
+
+        long knownOffset = scenario.getHighWatermark(B);
+        assertThat(knownOffset).isPositive();
+        long offset = scenario.getHighWatermark(A);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, offset);
+        assertThat(scenario.connectClient(A).deleteRecords(offset)).isEqualTo("logStartOffset=" + offset);
+
+        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == knownOffset);
+    }
+
+    @Test
     void replicaJoinsIfNoReplicaHasTheMissingRecords() {
         commitBatches(50);
         for (int brokerId : List.of(A, B, C)) {
