@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResp
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.RequestContext;
@@ -89,6 +90,7 @@ final class OffsetCommitApi {
                 }
             }
             if (topic != null && !partitions.isEmpty()) {
+                clearPredecessorEpochs(partitions, shard.getTopics().getFirstEpoch(topic));
                 validRequest
                         .topics()
                         .add(new OffsetCommitRequestTopic()
@@ -121,8 +123,21 @@ final class OffsetCommitApi {
      * the deleted topic's epoch when they truncate to it.
      */
     private static boolean isInPredecessor(OffsetCommitRequestPartition partition, int firstEpoch) {
+        return hasPredecessorEpoch(partition, firstEpoch) && partition.committedOffset() > 0;
+    }
+
+    private static boolean hasPredecessorEpoch(OffsetCommitRequestPartition partition, int firstEpoch) {
         int epoch = partition.committedLeaderEpoch();
-        return epoch >= 0 && epoch < firstEpoch && partition.committedOffset() > 0;
+        return epoch >= 0 && epoch < firstEpoch;
+    }
+
+    /** Only offset 0 is accepted with such an epoch. sarama would fetch it and repeat it in every later commit. */
+    private static void clearPredecessorEpochs(List<OffsetCommitRequestPartition> partitions, int firstEpoch) {
+        for (OffsetCommitRequestPartition partition : partitions) {
+            if (hasPredecessorEpoch(partition, firstEpoch)) {
+                partition.setCommittedLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
+            }
+        }
     }
 
     private static Errors findCommitError(OffsetCommitRequestPartition partition) {

@@ -216,6 +216,26 @@ class CommittedOffsetsTest {
         assertThat(client.fetchOffsets(0, 1)).containsExactly(expectedError == Errors.NONE ? offset : -1, offset);
     }
 
+    /** sarama's consumer commits every offset with the epoch that it fetched at its start. */
+    @ParameterizedTest
+    @CsvSource({"0, -1", "7, -1", "8, 8"})
+    void acceptsCommitWithEpochFetchedAfterResetToZero(int resetEpoch, int expectedEpoch) {
+        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(new UUID(5, 5), "later", TopicConfig.DEFAULTS, 8)));
+        fixture.applyRecords(CoordinatorFixture.describeTopic(new UUID(5, 5), "later", 1));
+        OffsetClient consumer = new OffsetClient(fixture, "billing", "later", new Uuid(5, 5));
+        assertThat(consumer.commitOffsetWithEpoch(0, resetEpoch)).isEqualTo(Errors.NONE);
+        int fetchedEpoch = consumer.fetchGroup(9, 0)
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .committedLeaderEpoch();
+
+        assertThat(consumer.commitOffsetWithEpoch(20, fetchedEpoch)).isEqualTo(Errors.NONE);
+        assertThat(consumer.fetchOffsets()).containsExactly(20L);
+        assertThat(fetchedEpoch).isEqualTo(expectedEpoch);
+    }
+
     @Test
     void refusesFetchWithMemberEpochButNoMemberId() {
         fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "member"));

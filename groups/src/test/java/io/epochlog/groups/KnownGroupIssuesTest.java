@@ -6,10 +6,12 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.TopicConfig;
 import java.util.List;
 import java.util.UUID;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -81,6 +83,19 @@ class KnownGroupIssuesTest {
 
         assertThat(response.topics().getFirst().partitions()).anyMatch(partition -> partition.errorCode() != 0);
         assertPromise(client.fetchOffsets().isEmpty(), "a commit with an error has stored offset=9");
+    }
+
+    /** Go clients send epoch 0 where the application sets none. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void acceptsEpochZeroForTopicCreatedAfterUnrelatedDeletion() {
+        fixture.deleteTopic("events");
+        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(new UUID(5, 5), "later", TopicConfig.DEFAULTS, 1)));
+        fixture.applyRecords(CoordinatorFixture.describeTopic(new UUID(5, 5), "later", 1));
+        OffsetClient admin = new OffsetClient(fixture, "billing", "later", new Uuid(5, 5));
+        assertThat(admin.commitOffsetWithEpoch(4, -1)).isEqualTo(Errors.NONE);
+
+        assertPromise(admin.commitOffsetWithEpoch(5, 0) == Errors.NONE, "offset=5 with leaderEpoch=0 was refused");
     }
 
     /** The other broker has answered before the move. The client repeats only this broker's request, after an outage. */

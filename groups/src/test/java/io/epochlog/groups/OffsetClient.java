@@ -49,6 +49,13 @@ record OffsetClient(CoordinatorFixture fixture, String groupId, String topicName
         return fixture.awaitResponse(sendCommit(createCommit(offset, partitionIndexes), 9));
     }
 
+    /** Commits partition 0. */
+    Errors commitOffsetWithEpoch(long offset, int leaderEpoch) {
+        OffsetCommitRequestData request = createCommit(offset, 0);
+        request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
+        return fixture.awaitResponse(sendCommit(request, 7));
+    }
+
     /** Without {@code partitionIndexes}, requests all offsets of the group. */
     CompletableFuture<OffsetFetchResponseGroup> sendFetch(int version, int... partitionIndexes) {
         OffsetFetchRequestTopics topic = new OffsetFetchRequestTopics()
