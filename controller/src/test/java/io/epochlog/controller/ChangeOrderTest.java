@@ -135,6 +135,18 @@ class ChangeOrderTest {
                         partitionId, cluster.getPartition(partitionId).epoch(), 1));
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void refusesSettingThatWasSentBeforeItsTopicFirstExisted() {
+        RequestOrigin delayed = openConnection();
+        UUID topicId = cluster.createTopic("events", 1);
+
+        sendChange(delayed, createRetentionChange(topicId, 1_000));
+
+        assertThat(cluster.getImage().findTopic(topicId).config().getRetentionMs())
+                .isEqualTo(-1);
+    }
+
     private RequestOrigin openConnection() {
         cluster.runForMs(100);
         return new RequestOrigin(

@@ -12,6 +12,7 @@ import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.Invariants;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.wire.EncodedRequest;
 import java.net.InetAddress;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
@@ -159,6 +161,37 @@ final class DelayedAdminRequestTest {
         sendAsKafkaPython(session, request);
 
         assertThat(scenario.getImage().getTopics()).hasSize(6);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void delayedPurgeKeepsRecordsThatWereAcknowledgedAfterItWasSent() {
+        KafkaTestClient delayedClient = scenario.connectClient(A);
+        scenario.sendRecords(A, 10).receiveProduceResult();
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+
+        delayedClient.deleteRecords(-1);
+
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(0);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void delayedGroupDeletionKeepsLaterCommit() {
+        int coordinatorId = IntStream.generate(() -> {
+                    scenario.runForMs(1_000);
+                    return scenario.connectClient(A).findCoordinatorId();
+                })
+                .limit(10)
+                .max()
+                .orElseThrow();
+        ClientSession delayedSession = scenario.getBroker(coordinatorId).node().openSession(new RecordingConnection());
+        KafkaTestClient client = scenario.connectClient(coordinatorId);
+        Invariants.checkState(client.commitGroupOffset(0).equals("committed"), "the commit failed");
+
+        sendAsKafkaPython(delayedSession, new DeleteGroupsRequestData().setGroupsNames(List.of("billing")));
+
+        assertThat(client.fetchGroupOffset()).isEqualTo("offset=0");
     }
 
     /** Returns the resulting {@code retention.ms}. */
