@@ -10,3 +10,6 @@ reported identical replicas.
 **Test.** `DamagedFileTest.readOfStoredBatchesFindsDamageBehindTheCache`.
 
 **Cost.** Up to 480 MiB more reads per broker and run.
+
+**Open.** A second tester destroyed two WAL copies of a batch before its checkpoint, and the command still succeeded. A checkpoint before
+the comparison would rewrite them from the cache; that was not tried. `readOfStoredBatchesFindsDamageInTheWal` is expected to fail.

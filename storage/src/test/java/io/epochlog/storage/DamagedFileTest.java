@@ -84,6 +84,25 @@ final class DamagedFileTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void readOfStoredBatchesFindsDamageInTheWal() throws IOException {
+        ReplicatedStores replicas = new ReplicatedStores(1, 1, StorageSettings.TINY);
+        StoreFixture fixture = replicas.getStore(0);
+        replicas.commitEpoch(1, 1, 40);
+        for (String path : fixture.disk.listFiles("wal/")) {
+            for (long position = Disk.BLOCK_SIZE;
+                    position < fixture.disk.readFile(path).limit();
+                    position += 16) {
+                fixture.disk.flipBit(path, position * Byte.SIZE);
+            }
+        }
+
+        ReadResult result =
+                fixture.awaitResult(callback -> fixture.getLog().readStored(0, 1, 1, ReadPriority.CONSUMER, callback));
+        assertThat(result).isEqualTo(ReadResult.Failure.DAMAGED);
+    }
+
+    @Test
     void readOfStoredBatchesFindsDamageBehindTheCache() throws IOException {
         ReplicatedStores replicas = new ReplicatedStores(1, 1, StorageSettings.TINY);
         StoreFixture fixture = replicas.getStore(0);

@@ -152,7 +152,7 @@ public final class Catalog {
                 "client.max.request.bytes",
                 "maxRequestBytes",
                 createRange("bytes", KIB, 32 * MIB),
-                "A connection that announces a larger request is closed at once.");
+                "A connection that announces a larger request is closed once its earlier requests are answered.");
         limits.expose(
                 "client.max.connections",
                 "maxConnections",
