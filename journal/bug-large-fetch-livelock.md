@@ -15,5 +15,6 @@ to 2 MiB now have their own share.
 
 **Tests.** `FetchFairnessTest`, `KafkaListenerTest.closesStalledReaderOnRequest`.
 
-**Cost.** A waiting batch is read from disk twice. Clients that read slowly on purpose can delay others' large batches. Incomplete Produce
+**Cost.** A waiting batch is read from disk twice. Slow readers of batches above 2 MiB delay fast ones: the second tester measured 7 MB/s
+instead of 464 beside 20 of them. An expected failure in `FetchFairnessTest` shows that. Incomplete Produce
 requests on a saturated link are still evicted; the tester measured a quarter of the link's rate there.

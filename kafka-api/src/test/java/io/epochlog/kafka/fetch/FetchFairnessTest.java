@@ -19,6 +19,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** No partition or connection waits forever behind another. */
 class FetchFairnessTest {
@@ -71,6 +73,20 @@ class FetchFairnessTest {
         client.sendRequest(Requests.createFetch(fixture.topic, Requests.createPosition(1, 0)));
 
         assertThat(receiveOffsets(client)).containsExactly(0L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void fastReaderOfLargeBatchesDoesNotWaitForSlowOnes() {
+        LargeBatchFixture fixture = new LargeBatchFixture();
+        fixture.slowReader.setUnsentBytes(0);
+        TestClient fastReader = fixture.startFetch();
+        fixture.slowReader.setUnsentBytes(100 * MIB);
+
+        fastReader.sendRequest(Requests.createFetch(fixture.topic, Requests.createPosition(0, 0)));
+        fixture.cluster.simulation.runForMs(200);
+
+        assertThat(fastReader.getResponseCount()).isEqualTo(2);
     }
 
     @Test
