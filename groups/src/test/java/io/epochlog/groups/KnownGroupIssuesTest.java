@@ -112,6 +112,20 @@ class KnownGroupIssuesTest {
         assertPromise(response.errorCode() != 0 || !response.groups().isEmpty(), "no broker has listed group=billing");
     }
 
+    /** The next leader lists the group too, and librdkafka does not merge the brokers' responses. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void listsMovedGroupOnOneBrokerOnly() {
+        client.commitOffset(1, 0);
+        assertThat(fixture.listGroups()).hasSize(1);
+        fixture.moveLeadershipToOtherBroker();
+        fixture.simulation.runForMs(1_000);
+
+        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
+
+        assertPromise(response.groups().isEmpty(), "the previous leader still lists group=billing");
+    }
+
     private static void assertPromise(boolean holds, String violation) {
         if (!holds) {
             throw new PromiseViolation(violation);
