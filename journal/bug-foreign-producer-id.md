@@ -11,4 +11,4 @@ retries of deleted ones.
 **Test.** `ProducerIdOwnershipTest`.
 
 **Cost.** A running producer that changes its principal is refused. One pair of principals in 32,512 shares a hash, and IDs of earlier
-releases and of `quarantine restore` are unbound; those can still be fenced.
+releases and of `quarantine restore` are unbound; those can still be fenced (`refusesBatchOfAnotherPrincipalWithEqualHash`, expected to fail).

@@ -12,7 +12,9 @@ by their highest timestamp, which the log now stores; that part comes from unrel
 `docs/producers.md` argues which batches can be originals.
 
 The first fix suspected every deleted batch of the producer's epoch. A tester (a model) showed that one oversized record then stopped a producer
-whenever another's deleted timestamp was higher. Ten later batches now show that the deleted ones were answered.
+whenever another's deleted timestamp was higher. Ten later batches now show that the deleted ones were answered. Across a leader change, that
+rule first assumed that no request stays open for two minutes, and another tester duplicated a record with `request.timeout.ms=150000`.
+`AnswerEvidence` takes the request's timeout, and counts it from a batch at the new leader.
 
 | Rejected | Why |
 |---|---|
@@ -33,7 +35,7 @@ The simulator still accepts more failures than the rule requires:
 
 | Accepted | Why |
 |---|---|
-| Any batch under a deleted batch's sequences | It does not model which digests exist |
+| A batch under a deleted batch's sequences, except, in runs that begin at feature version 3, a plain retry of one of a continuous epoch's last five | It does not model the other digests |
 | A new epoch's batch that is not newer than every committed record, after a deletion, unless a sequence 0 or ten batches at the only leader are retained | The log's bound comes from whole segments, and brokers' clocks jump |
 | A replacement of the producer after ten such failures, if its timestamps do not ascend or the run began below feature version 3 | The failures need not end |
 | After a loss of producer state in any partition, a possible retry of deleted records | The counter has no partition |

@@ -9,4 +9,5 @@
 
 **Tests.** `ProducerSequenceTest.boundsFailuresOfPossiblyRenumberedBatchesAcrossElections` and `continuesAfterProducerEpochWraps`.
 
-**Cost.** Up to eight valid batches still fail in the first case. In the second, a partition that was idle for almost the whole range can fail up to 1,024.
+**Cost.** Up to eight valid batches still fail in the first case. In the second, a partition that was idle for almost the whole range can fail up to 1,024
+(`RetryEvidenceTest.continuesOnIdlePartitionAfterProducerEpochWraps`, expected to fail).

@@ -61,7 +61,7 @@ final class ComparisonQueue {
         long producerId = batch.getProducerId();
         List<WaitingBatch> batches = new ArrayList<>(List.of(batch));
         batchesByProducerId.put(producerId, batches);
-        log.matchBatch(copy, match -> {
+        log.matchBatch(copy, batch.callback().getRequestTimeoutMs(), match -> {
             memory.releaseComparison(copy.limit());
             batchesByProducerId.remove(producerId);
             // After a timeout, the result serves the client's next retry.

@@ -20,12 +20,6 @@ import org.slf4j.LoggerFactory;
 final class ProducerBatchSearch {
     private static final Logger LOG = LoggerFactory.getLogger(ProducerBatchSearch.class);
 
-    /** Twice the batches that a client has in flight. It has had the answer to a batch that so many follow at one leader. */
-    private static final int MIN_SUCCESSOR_COUNT = 10;
-
-    /** How long Java can wait for a former leader: its default delivery timeout, which its request timeout cannot exceed. */
-    private static final long MAX_REQUEST_TIMEOUT_MS = 120_000;
-
     /** Runs a task on the log's reader thread. It fails if the read fails, or the log is truncated meanwhile. */
     interface ReadExecutor {
         <T> void readFiles(StoreContext.ReadTask<T> task, Consumer<? super T> onSuccess, Runnable onFailure);
@@ -44,6 +38,7 @@ final class ProducerBatchSearch {
     private final TailCache cache;
     private final ReadExecutor reads;
     private final @Nullable DroppedTimestamps producerLoss;
+    private final AnswerEvidence answerEvidence;
     private final ByteBuffer batch;
     private final long producerId;
     private final Consumer<BatchMatch> callback;
@@ -66,9 +61,6 @@ final class ProducerBatchSearch {
 
     private boolean exhausted;
 
-    /** The listed batches that satisfy {@link #followsDeletedRequests}. */
-    private int successorCount;
-
     /** An upper bound for the deleted batches that no entry lists, or {@link Long#MIN_VALUE} if there are none. */
     private long unlistedMaxTimestampMs = Long.MIN_VALUE;
 
@@ -78,9 +70,11 @@ final class ProducerBatchSearch {
             TailCache cache,
             ReadExecutor reads,
             @Nullable DroppedTimestamps producerLoss,
+            int requestTimeoutMs,
             ByteBuffer batch,
             Consumer<BatchMatch> callback) {
         this.producerLoss = producerLoss;
+        answerEvidence = new AnswerEvidence(log, requestTimeoutMs);
         this.log = log;
         this.cache = cache;
         this.reads = reads;
@@ -106,7 +100,7 @@ final class ProducerBatchSearch {
                 if (matcher == null) {
                     matcher = new BatchMatcher(batch, minTimestampMs, stored);
                 }
-                if (followsDeletedRequests(stored) && ++successorCount == MIN_SUCCESSOR_COUNT) {
+                if (answerEvidence.addBatch(stored)) {
                     matcher.markDeletedBatchesAnswered(Math.min(
                             stored.baseOffset(), log.getStoredLog().start().offset()));
                 }
@@ -128,23 +122,6 @@ final class ProducerBatchSearch {
         } else {
             listIndexedBatches();
         }
-    }
-
-    /** Returns whether no request for an earlier, dropped batch can have been open at another leader when this one was appended. */
-    private boolean followsDeletedRequests(ProducerBatch stored) {
-        int firstLeaderEpoch = log.getHistory().findEpochAt(0);
-        if (firstLeaderEpoch >= 0 && firstLeaderEpoch == log.getHistory().findEpochAt(stored.baseOffset())) {
-            return true;
-        }
-        StoredLog storedLog = log.getStoredLog();
-        CachedBatches batches = log.getCachedBatches();
-        long minAppendTimeMs = stored.baseOffset() >= batches.getBaseOffset(0)
-                ? batches.getAppendTimeMs(batches.findIndex(stored.baseOffset()))
-                : storedLog
-                        .findLastMark(mark -> mark.offset() <= stored.getEndOffset())
-                        .appendTimeMs();
-        long droppedTimeMs = storedLog.findMaxDroppedAppendTimeMs();
-        return droppedTimeMs > 0 && minAppendTimeMs - droppedTimeMs > MAX_REQUEST_TIMEOUT_MS;
     }
 
     private long findMinTimestampMs() throws RecordFormatException {

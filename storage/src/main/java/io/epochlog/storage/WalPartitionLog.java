@@ -102,7 +102,7 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void matchBatch(ByteBuffer batch, Consumer<BatchMatch> callback) {
+    public void matchBatch(ByteBuffer batch, int requestTimeoutMs, Consumer<BatchMatch> callback) {
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
         } else {
@@ -111,6 +111,7 @@ final class WalPartitionLog implements PartitionLog {
                             journal.getCache(),
                             this::readFiles,
                             log.getStoredLog().findProducerLoss(context.loop()),
+                            requestTimeoutMs,
                             batch,
                             callback)
                     .continueSearch();

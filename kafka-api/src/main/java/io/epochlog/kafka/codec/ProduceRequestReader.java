@@ -9,6 +9,7 @@ public final class ProduceRequestReader extends RequestReader {
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private boolean transactional;
     private short acks;
+    private int timeoutMs;
     private int batchPosition;
     private int batchBytes;
 
@@ -18,6 +19,10 @@ public final class ProduceRequestReader extends RequestReader {
 
     public short getAcks() {
         return acks;
+    }
+
+    public int getTimeoutMs() {
+        return timeoutMs;
     }
 
     /** Returns the request's own buffer, with its position and limit moved to the partition's records. Null records are empty. */
@@ -33,7 +38,7 @@ public final class ProduceRequestReader extends RequestReader {
         transactional = transactionalIdLength >= 0;
         input.skipBytes(Math.max(0, transactionalIdLength));
         acks = input.readShort();
-        input.skipBytes(Integer.BYTES); // The timeout.
+        timeoutMs = input.readInt();
     }
 
     @Override

@@ -51,6 +51,7 @@ final class ProduceOperation implements ResponseFrame {
     /** The batches without a result, plus one while the request is being read. */
     private int openPartCount;
 
+    private int requestTimeoutMs;
     private boolean responseExpected;
     private boolean failed;
 
@@ -71,6 +72,7 @@ final class ProduceOperation implements ResponseFrame {
     int appendBatches(Exchange exchange, ProduceRequestReader request, Map<Integer, ApiError> errorsByBatchIndex) {
         currentExchange = exchange;
         responseExpected = request.getAcks() != 0;
+        requestTimeoutMs = request.getTimeoutMs();
         failed = false;
         openPartCount = 1;
         exchange.getSession().addProduceBytes(exchange.getSizeBytes());
@@ -196,6 +198,11 @@ final class ProduceOperation implements ResponseFrame {
             leader = servingLeader;
             openPartCount++;
             servingLeader.appendInPlace(batch, connectionId, this);
+        }
+
+        @Override
+        public int getRequestTimeoutMs() {
+            return requestTimeoutMs;
         }
 
         @Override

@@ -18,10 +18,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class ProducerIdOwnershipTest {
-    private final TestCluster cluster = new TestCluster(KafkaApiSettings.DEFAULTS.withSecurity(
-            new SecuritySettings(true, List.of(), Set.of("User:CN=billing", "User:CN=scanner"), Map.of())));
+    private final TestCluster cluster = new TestCluster(KafkaApiSettings.DEFAULTS.withSecurity(new SecuritySettings(
+            true, List.of(), Set.of("User:CN=billing", "User:CN=scanner", "User:CN=BB"), Map.of())));
     private final Topic topic = cluster.createTopic("events", 1);
 
     @Test
@@ -40,6 +42,13 @@ class ProducerIdOwnershipTest {
     void acceptsProducerIdsOfEarlierReleasesAndOfQuarantineRestore() {
         assertThat(produceBatch("CN=scanner", (126L << 48) + 4_000_000, 0)).isEqualTo(Errors.NONE);
         assertThat(produceBatch("CN=scanner", Long.MAX_VALUE - 1, 0)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void refusesBatchOfAnotherPrincipalWithEqualHash() {
+        assertThat(produceBatch("CN=BB", ProducerIdOwnership.bindId(1, "User:CN=Aa"), 5))
+                .isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
     }
 
     private Errors produceBatch(String subject, long producerId, int producerEpoch) {

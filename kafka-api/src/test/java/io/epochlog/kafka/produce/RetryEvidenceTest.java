@@ -2,6 +2,7 @@ package io.epochlog.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.Requests;
 import io.epochlog.runtime.FeatureVersion;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -101,7 +102,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     }
 
     @ParameterizedTest(name = "leaderId={0} delayMs={1}")
-    @CsvSource({"1, 0, true", "2, 0, false", "2, 125000, true"})
+    @CsvSource({"1, 0, true", "2, 0, false", "2, 85000, false", "2, 125000, true"})
     void appendsInNewEpochOnceLaterBatchesShowThatDeletedOnesWereAnswered(
             int nextLeaderId, long delayMs, boolean appended) {
         assertResult(0, 0, "a", "0");
@@ -109,8 +110,11 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
             moveLeader(nextLeaderId);
         }
         deleteAllRecords();
+        // The client can still use the former leader until it first writes to the next.
+        cluster.simulation.runForMs(200_000);
+        assertAppended(0, 1, "b");
         cluster.simulation.runForMs(delayMs);
-        for (int sequence = 1; sequence <= 10; sequence++) {
+        for (int sequence = 2; sequence <= 11; sequence++) {
             assertAppended(0, sequence, "b");
         }
         assertResult(1, 0, "c", appended ? "" + getLog().getLogEndOffset() : FAIL);
@@ -152,6 +156,31 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         sendBatch(0, 0, "ax");
         cluster.simulation.runForMs(1_000);
         assertThat(readValues()).isEqualTo("abax");
+    }
+
+    @Test
+    void failsRenumberedDeletedBatchWithinLongRequestTimeout() {
+        assertResult(0, 0, "a", "0");
+        moveLeader(2);
+        deleteAllRecords();
+        for (int sequence = 1; sequence <= 11; sequence++) {
+            assertAppended(0, sequence, "b");
+            cluster.simulation.runForMs(sequence == 1 ? 125_000 : 1);
+        }
+        client.sendRequest(
+                Requests.createProduce(topic, 0, createBatch(1, 0, "a")).setTimeoutMs(150_000));
+        assertThat(receiveResult()).isEqualTo(FAIL);
+    }
+
+    /** librdkafka's epoch has wrapped while it wrote only to other partitions. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void continuesOnIdlePartitionAfterProducerEpochWraps() {
+        sendBatch(100, 0, "a");
+        sendBatch(0, 0, "b");
+        sendBatch(0, 0, "b");
+        cluster.simulation.runForMs(1_000);
+        assertThat(readValues()).isEqualTo("ab");
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 final class ConflictCheck {
     private static final int DESCRIBED_BATCH_COUNT = 24;
     private static final int MAX_REORDERING_EPOCH_COUNT = 8;
+    private static final int DIGEST_COUNT = 5;
     private static final int MIN_SUCCESSOR_COUNT = 10;
 
     private final CommittedLog committed;
@@ -81,7 +82,7 @@ final class ConflictCheck {
         boolean mayHaveDeletedTimestamp = mayHaveDeletedTimestamp(batch);
         for (SentBatch other : sentBatches) {
             boolean deleted = mayBeBelow(other.recordIds().getFirst(), logStartOffset);
-            if (deleted && batch.sharesSequencesWith(other)) {
+            if (deleted && batch.sharesSequencesWith(other) && !(batch.equals(other) && hasDigest(batch))) {
                 return true;
             }
             // If the log has skipped the epoch's sequence 0, that can as well have been deleted.
@@ -149,6 +150,13 @@ final class ConflictCheck {
         return committed.getForcedEpoch() < 0
                 && (retained.stream().anyMatch(other -> other.firstSequence() == 0)
                         || (committed.hasOneLeaderEpoch() && retained.size() >= MIN_SUCCESSOR_COUNT));
+    }
+
+    /** A producer entry has the digests of the last five batches of its epoch. */
+    private boolean hasDigest(SentBatch batch) {
+        return storesTimestampBound
+                && !isDiscontinuous(batch.epoch())
+                && sentBatches.stream().dropWhile(other -> !other.equals(batch)).count() <= DIGEST_COUNT;
     }
 
     private boolean hasStoredEpochStart(int epoch) {

@@ -36,13 +36,14 @@ final class ConflictCheckTest {
     }
 
     @Test
-    void retryMayFailOnlyIfDeleted() {
+    void retryMayFailOnlyIfDeletedFromDiscontinuousEpoch() {
         SentBatch deleted = sendBatch(10, 0, 0);
         SentBatch retained = sendBatch(11, 0, 1);
         committed.recordValue(0, 10, "test");
         committed.recordValue(1, 11, "test");
-        assertThat(check.isConflictPossible(deleted, _ -> true)).isFalse();
         committed.recordLogStart(1);
+        assertThat(check.isConflictPossible(deleted, _ -> true)).isFalse();
+        check.recordDiscontinuity(0);
         assertThat(check.isConflictPossible(deleted, _ -> true)).isTrue();
         assertThat(check.isConflictPossible(retained, _ -> true)).isFalse();
     }
