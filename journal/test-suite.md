@@ -102,3 +102,10 @@ Fifteen further runs had no such acknowledgement, so that cause is inferred from
 
 In the third run kcat exited in `ForcedElectionResumeTest`, because its first bootstrap server was a broker that the test had killed. It now gets `-E`, as
 the manual recommends. With one cluster per three cores the load average passed 130, so there is now one per four.
+
+## `PrunedEpochTest`
+
+It failed in two of about ten runs, with no pruned epoch. The controller merges reassignments that arrive within one round, so the test's
+170 changes gave about 69 epochs, and 64 are kept. It now waits for each change. Its assertions are unchanged.
+
+Wrong guess: that an earlier checkpoint satisfied its wait. It still failed after waiting for the segment's deletion.

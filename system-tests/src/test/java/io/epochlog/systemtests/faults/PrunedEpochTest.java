@@ -84,6 +84,15 @@ class PrunedEpochTest {
                                 Map.of(PARTITION, Optional.of(new NewPartitionReassignment(replicas))))
                         .all()
                         .get();
+                // The controller merges changes that arrive within one round.
+                ClusterControl.waitUntil(
+                        "the change is complete",
+                        () -> admin.listPartitionReassignments()
+                                .reassignments()
+                                .toCompletionStage()
+                                .toCompletableFuture()
+                                .join()
+                                .isEmpty());
                 producer.send(new ProducerRecord<>(TOPIC, "value")).get();
             }
         }
