@@ -23,12 +23,18 @@ paragraph in the file of the fix that caused it.
 | Groups | 4 | 0 | The commit epochs of franz-go, KafkaJS and aiokafka |
 | Requests and connections | 4 | 1 | Mixed clusters; the triggers of F1, F4, F11 and F16 |
 | Restore, and the follow-ups in storage and replication | 1 | 5 | D25, F24, the slow mark's duration |
+| The follow-ups for producers and the controller | 1 | 2 | Producers through an upgrade |
 
 These testers also read the changes to existing tests. They judged the producers' simulated checks, the controller's `FaultSimulationTest`,
-`ClusterScenario.forceElection` and `RestoreOperator` weaker than before, and those were narrowed afterwards.
+`ClusterScenario.forceElection` and `RestoreOperator` weaker than before, and those were narrowed afterwards. The last tester accepted the three of the
+controller. It still found `ConflictCheck` and `ProducerActor` more lenient than the new rules need. `ConflictCheck` was narrowed once more, which no tester has read.
 
 Two costs stay. A lone replica serves no reads ([why](bug-fetch-high-watermark.md)). After a partly healed outage of all links, the
 [hand-over backoff](bug-leader-that-cannot-commit.md) delayed writes by 5.9 s instead of 2.6 s.
+
+Under CPU contention, D4's script with kafka-python 2.3 sometimes hangs: 3 of 8 runs, against 0 of 5 without contention. When its last retry ends in a
+connection reset, the client's `_fail_batch` raises "'KafkaConnectionError' object is not callable". A shortened copy of the script also timed out in
+10 of 15 finished runs on 0.2.0.
 
 ## Leads that nobody has run
 
