@@ -6,7 +6,7 @@
 
 **Cause.** The build was still numbered 0.1.0.
 
-**Fix.** This release is 0.3.0.
+**Fix.** Each release since 0.3.0 has its own number.
 
 **Test.** `RollingUpgradeTest.archiveDoesNotUnpackOverThePreviousRelease`.
 

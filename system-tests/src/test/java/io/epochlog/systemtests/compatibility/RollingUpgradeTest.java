@@ -2,6 +2,7 @@ package io.epochlog.systemtests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
@@ -42,8 +43,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("timed")
 @EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_1_VARIABLE, matches = ".+")
 @EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_2_VARIABLE, matches = ".+")
+@EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_3_VARIABLE, matches = ".+")
 @ParameterizedClass(name = "previousFeatureVersion={0}")
-@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3})
 class RollingUpgradeTest {
     private static final List<Integer> NODE_IDS = List.of(1000, 1001, 1002, 0, 1, 2);
     private static final String BULK_TOPIC = "bulk";
@@ -101,6 +103,7 @@ class RollingUpgradeTest {
 
     @Test
     void finalizesUnderLoadOnceEveryNodeIsUpgraded() throws Exception {
+        assumeTrue(previousFeatureVersion < FeatureVersion.LATEST, "the feature version is already the latest");
         try (VerifiedLoad load = new VerifiedLoad(fixture)) {
             restartNodes(load, Release.CURRENT, NODE_IDS.subList(0, 5));
             control.runCommand("cluster", "finalize-upgrade").assertFailure("[2]");
