@@ -19,6 +19,16 @@ rejoins only after its repair. One empty file in `wal/`, which earlier releases 
 **Second test.** Another tester (a model) broke the first version twice. It ended the wait on a full disk, which it no longer
 does. And a restore over existing files keeps the marker, so a file that is longer than its segment now has its last chunk verified.
 
-**Still open.** After such a restore with a current WAL, a hole that changes neither a file's size nor its last chunk waits for a
-read or the scrub. The marker's change time would show `cp` but not `rsync`, and would take each `chown` for a restore.
-`RestoredBackupTest.holeAfterARestoreOverTheExistingFilesIsFoundBeforeTheReplicaJoins` is the expected failure.
+**Restore over existing files.** With a current WAL, a hole that changed neither a file's size nor its last chunk still waited for a
+read or the scrub. No restore can keep a file's ctime, and a checkpoint writes segments before the manifest. So start-up now reads
+each segment whose ctime is after the manifest's mtime. `cp -r` also renews that mtime, but overwrites the copy marker, which now
+counts as a copy. A crash during a checkpoint leaves most active segments newer than the manifest; reading them all would delay
+every rejoin, so one with a chunk after its end and equal ctime and mtime is exempt. The check relies on the host's clock not
+being set back between the last checkpoint and the restore.
+
+**Crash during the checks.** A review (a model) suspected, and a scenario showed, that the marker was renewed up to 500 ms before
+the findings reached the `scrub` file. A crash in between left the replica in sync with its hole. The markers now stay until then.
+
+`holeAfterARestoreOverTheExistingFilesIsFoundBeforeTheReplicaJoins`, `holeInACopyThatIsNewerThanTheManifestIsRepairedBeforeTheReplicaJoins`
+and `crashBetweenTheCheckAndTheRepairRepeatsTheCheck` fail without these fixes. They cost one `stat` per segment before a replica
+rejoins. `chown -R` on a stopped broker looks like `cp -a`, and causes one full read.

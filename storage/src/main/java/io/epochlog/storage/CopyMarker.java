@@ -7,10 +7,14 @@ import java.util.List;
 
 /**
  * Recognizes a directory that was copied file by file. The marker is an empty file that is named after its own creation
- * time, which no copy keeps. It is in the WAL directory, where earlier releases ignore it. Every method blocks.
+ * time, which no copy keeps. A copy over the existing files overwrites the marker, which the broker never does. It is in the
+ * WAL directory, where earlier releases ignore it. Every method blocks.
  */
 final class CopyMarker {
     private static final String PATH_PREFIX = DataDirectory.WAL + "/created-";
+
+    /** A file system can read its clock once for each time of a new file. */
+    private static final long MAX_CREATION_DURATION_MS = 1_000;
 
     private CopyMarker() {}
 
@@ -18,7 +22,9 @@ final class CopyMarker {
     static List<String> listCopiedMarkers(Disk disk) throws IOException {
         List<String> copiedPaths = new ArrayList<>();
         for (String path : listMarkers(disk)) {
-            if (!path.equals(PATH_PREFIX + disk.getCreationTimeMs(path))) {
+            long creationTimeMs = disk.getCreationTimeMs(path);
+            if (!path.equals(PATH_PREFIX + creationTimeMs)
+                    || disk.getFileTimes(path).modificationTimeMs() > creationTimeMs + MAX_CREATION_DURATION_MS) {
                 copiedPaths.add(path);
             }
         }

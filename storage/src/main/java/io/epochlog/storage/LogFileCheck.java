@@ -1,5 +1,9 @@
 package io.epochlog.storage;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.epochlog.metadata.PartitionId;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -9,6 +13,8 @@ import java.util.Set;
 
 /** One check that a log's files hold what the manifest lists. It has one read in progress. Confined to the state thread. */
 final class LogFileCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFileCheck.class);
+
     /** Well below the limit on a log's marks. The rest of the log then becomes one mark, which its repair verifies. */
     private static final int MAX_FINDING_COUNT = 256;
 
@@ -32,18 +38,22 @@ final class LogFileCheck {
         endOffset = log.getStoredLog().getEndOffset();
     }
 
-    /** Reads what the last checkpoints wrote, which files that were copied before the manifest lack. Reports no damage. */
-    void checkNewestFiles(Runnable onFailure) {
+    /**
+     * Reads what the last checkpoints wrote, which files that were copied before the manifest lack, and then each segment that
+     * another program changed after {@code manifestTimeMs}. Reports no damage.
+     */
+    void checkNewestFiles(long manifestTimeMs, Runnable onFailure) {
         StoredLog storedLog = log.getStoredLog();
+        Runnable onDamage = () -> {
+            onFailure.run();
+            onComplete.run();
+        };
         context.readInBackground(
                 partitionId,
                 ReadPriority.CONSUMER,
-                reader -> verifyNewestFiles(reader, storedLog),
-                _ -> onComplete.run(),
-                _ -> {
-                    onFailure.run();
-                    onComplete.run();
-                },
+                reader -> listChangedSegments(reader, verifyNewestFiles(reader, storedLog), manifestTimeMs),
+                segments -> verifySegments(storedLog, segments, 0, onDamage),
+                _ -> onDamage.run(),
                 null);
     }
 
@@ -75,6 +85,43 @@ final class LogFileCheck {
             run.readVerifiedBlocks(reader.getDisk(), partitionId, Math.max(0, run.blockCount() - 1), 1);
         }
         return storedLog;
+    }
+
+    private Deque<Segment> listChangedSegments(SegmentReader reader, StoredLog storedLog, long manifestTimeMs)
+            throws DamagedDataException {
+        Deque<Segment> segments = new ArrayDeque<>();
+        for (Segment segment : storedLog.segments()) {
+            if (new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
+                    .hasExternalChange(manifestTimeMs, segment.endOffset() == storedLog.getEndOffset())) {
+                segments.add(segment);
+            }
+        }
+        if (!segments.isEmpty()) {
+            LOG.info(
+                    "Verifying segmentCount={} of partition={}, which changed after the manifest",
+                    segments.size(),
+                    partitionId);
+        }
+        return segments;
+    }
+
+    private void verifySegments(StoredLog storedLog, Deque<Segment> segments, long minOffset, Runnable onDamage) {
+        while (!segments.isEmpty() && segments.getFirst().endOffset() <= minOffset) {
+            segments.removeFirst();
+        }
+        if (segments.isEmpty() || log.isDeleted()) {
+            onComplete.run();
+            return;
+        }
+        Segment segment = segments.getFirst();
+        context.readInBackground(
+                partitionId,
+                ReadPriority.REBUILD,
+                reader -> new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
+                        .verifyChunks(Math.max(minOffset, segment.baseOffset())),
+                intact -> verifySegments(storedLog, segments, intact.endOffset(), onDamage),
+                _ -> onDamage.run(),
+                null);
     }
 
     private void verifyChunks(long minOffset) {

@@ -34,6 +34,10 @@ final class ScrubStateFile {
         }
     }
 
+    boolean isSaved() {
+        return !saving;
+    }
+
     void requestSave() {
         changed = true;
         if (!saving && journal.isRangeRepairEnabled()) {

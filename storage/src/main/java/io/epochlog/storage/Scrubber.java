@@ -82,6 +82,10 @@ final class Scrubber {
         context.loop().scheduleMs(POLL_INTERVAL_MS, this::runStep);
     }
 
+    boolean isStateSaved() {
+        return file.isSaved();
+    }
+
     void requestSave() {
         file.requestSave();
     }

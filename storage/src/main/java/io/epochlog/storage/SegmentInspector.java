@@ -1,5 +1,7 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.FileTimes;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.segment.ExtentSet;
 import java.io.IOException;
@@ -71,6 +73,27 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
         } catch (IOException e) {
             return true;
         }
+    }
+
+    /**
+     * Returns whether another program may have written the file after {@code manifestTimeMs}. An interrupted checkpoint also
+     * writes to the {@code last} segment: it leaves a chunk after the segment's end, and equal file times.
+     */
+    boolean hasExternalChange(long manifestTimeMs, boolean last) throws DamagedDataException {
+        String path = segment.getPath(partitionId);
+        FileTimes times;
+        try {
+            times = reader.getDisk().getFileTimes(path);
+        } catch (IOException e) {
+            return true;
+        }
+        return times.changeTimeMs() > manifestTimeMs
+                && !(last && times.changeTimeMs() == times.modificationTimeMs() && hasChunkAfterEnd(path));
+    }
+
+    private boolean hasChunkAfterEnd(String path) throws DamagedDataException {
+        ByteBuffer block = reader.getChunkReader().readRange(path, segment.sizeBytes(), Disk.BLOCK_SIZE);
+        return block.limit() >= Integer.BYTES && block.getInt(0) != 0;
     }
 
     private boolean isFileShorterThan(long sizeBytes) {

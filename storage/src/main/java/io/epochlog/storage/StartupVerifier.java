@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.function.BooleanSupplier;
 import io.epochlog.metadata.PartitionId;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -12,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest files, and at
- * most one full check: if that fails, if the directory is a {@link CopyMarker copy}, or on request.
- * Confined to the state thread.
+ * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest and its
+ * {@link VerificationMarker changed} files, and at most one full check: if that fails, if the directory is a {@link CopyMarker copy},
+ * or on request. Confined to the state thread.
  */
 final class StartupVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(StartupVerifier.class);
@@ -30,8 +31,10 @@ final class StartupVerifier {
     private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT, this::checkAllFiles);
 
     private final boolean copied;
+    private final long manifestTimeMs;
+    private BooleanSupplier findingsSaved = () -> true;
     private boolean started;
-    private boolean markerRenewed;
+    private boolean renewalScheduled;
 
     private static final class Progress {
         int pendingCheckCount;
@@ -41,7 +44,8 @@ final class StartupVerifier {
         Runnable callback;
     }
 
-    StartupVerifier(StoreContext context, StoreJournal journal) throws IOException {
+    StartupVerifier(StoreContext context, StoreJournal journal, long manifestTimeMs) throws IOException {
+        this.manifestTimeMs = manifestTimeMs;
         this.context = context;
         this.journal = journal;
         copied = !CopyMarker.listCopiedMarkers(context.disk()).isEmpty();
@@ -62,13 +66,26 @@ final class StartupVerifier {
         }
     }
 
+    /** {@code condition} states whether all reported damage is in the {@link ScrubStateFile}. */
+    void setFindingsSavedCondition(BooleanSupplier condition) {
+        findingsSaved = condition;
+    }
+
     void startDueChecks() {
         started = true;
         newestFileChecks.startDueChecks();
         fullChecks.startDueChecks();
-        // The marker of a copy stays until all checks are complete, so that a restart repeats them.
-        if (!markerRenewed && !(copied && fullChecks.runningCount > 0)) {
-            markerRenewed = true;
+        if (!renewalScheduled) {
+            renewalScheduled = true;
+            renewMarkerAfterChecks();
+        }
+    }
+
+    /** The markers stay until all checks are complete and their findings are durable, so that an earlier crash repeats them. */
+    private void renewMarkerAfterChecks() {
+        if (newestFileChecks.runningCount + fullChecks.runningCount > 0 || !findingsSaved.getAsBoolean()) {
+            context.loop().scheduleMs(POLL_INTERVAL_MS, this::renewMarkerAfterChecks);
+        } else {
             context.threads().getMaintenanceThread().execute(this::renewMarker);
         }
     }
@@ -118,6 +135,7 @@ final class StartupVerifier {
 
     private void renewMarker() {
         try {
+            VerificationMarker.deleteMarkers(context.disk());
             CopyMarker.renewMarker(context.disk());
         } catch (IOException e) {
             LOG.warn("Cannot create the copy marker; the next start retries: {}", e.toString());
@@ -125,7 +143,7 @@ final class StartupVerifier {
     }
 
     private void checkNewestFiles(LogState log, Runnable onComplete) {
-        new LogFileCheck(context, journal, log, onComplete).checkNewestFiles(() -> requestFullCheck(log));
+        new LogFileCheck(context, journal, log, onComplete).checkNewestFiles(manifestTimeMs, () -> requestFullCheck(log));
     }
 
     private void checkAllFiles(LogState log, Runnable onComplete) {

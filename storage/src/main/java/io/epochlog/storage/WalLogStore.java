@@ -35,13 +35,13 @@ public final class WalLogStore implements LogStore {
     private final DirectoryMonitor directoryMonitor;
     private DirectoryIdentity identity;
 
-    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal) throws IOException {
+    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal, long manifestTimeMs) throws IOException {
         this.context = context;
         this.identity = identity;
         this.journal = journal;
         state = journal.getState();
         wal = journal.getWal();
-        verifier = new StartupVerifier(context, journal);
+        verifier = new StartupVerifier(context, journal, manifestTimeMs);
         directoryMonitor = new DirectoryMonitor(context, journal, () -> this.identity);
         state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
     }
@@ -64,10 +64,11 @@ public final class WalLogStore implements LogStore {
                 new DiskThreads(runtime, settings, metrics),
                 metrics,
                 new ActiveFiles(runtime.disk()));
+        long manifestTimeMs = VerificationMarker.createMarker(runtime.disk());
         StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
         StoreJournal journal = new StoreJournal(context, identity, recovery.loader());
         recovery.damage().forEach(journal.getRepairs()::restoreMarks);
-        WalLogStore store = new WalLogStore(context, identity, journal);
+        WalLogStore store = new WalLogStore(context, identity, journal, manifestTimeMs);
         Checkpointer checkpointer = journal.getCheckpointer();
         LOG.info(
                 "Opened the log store: logCount={}, replayedBytes={}, durationMs={}",
@@ -97,6 +98,7 @@ public final class WalLogStore implements LogStore {
     public void startRepairs(RepairPeers peers, ScrubSettings settings, Metrics metrics) {
         Scrubber scrubber = new Scrubber(context, journal, settings, metrics);
         scrubber.start();
+        verifier.setFindingsSavedCondition(scrubber::isStateSaved);
         journal.getRepairs().startRepairs(peers, scrubber::requestSave);
         metrics.registerGauge(
                 "storage_damaged_ranges",

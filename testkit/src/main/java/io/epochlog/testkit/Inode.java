@@ -1,5 +1,6 @@
 package io.epochlog.testkit;
 
+import io.epochlog.runtime.disk.FileTimes;
 import io.epochlog.runtime.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class Inode {
     private final BitSet discardedBlocks = new BitSet();
     private FileContent visible = new FileContent();
     private FileContent durable = new FileContent();
+    private FileTimes times = new FileTimes(0, 0);
 
     Inode(boolean directory) {
         this.directory = directory;
@@ -24,6 +26,14 @@ final class Inode {
 
     boolean isDirectory() {
         return directory;
+    }
+
+    FileTimes getTimes() {
+        return times;
+    }
+
+    void setTimes(long modificationTimeMs, long changeTimeMs) {
+        times = new FileTimes(modificationTimeMs, changeTimeMs);
     }
 
     int getSize() {

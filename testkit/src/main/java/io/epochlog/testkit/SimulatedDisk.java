@@ -1,5 +1,6 @@
 package io.epochlog.testkit;
 
+import io.epochlog.runtime.disk.FileTimes;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
@@ -248,6 +249,20 @@ public final class SimulatedDisk implements Disk {
         return restoreCount;
     }
 
+    /** Logical times: the operation count at the last write. */
+    @Override
+    public FileTimes getFileTimes(String path) throws IOException {
+        if (!exists(path)) {
+            throw new NoSuchFileException(path);
+        }
+        return findOrCreateFile(path).getTimes();
+    }
+
+    /** Sets the modification time, as {@code cp -a} does after it has written a file. */
+    public void setModificationTimeMs(String path, long timeMs) {
+        Objects.requireNonNull(tree.getEntries().get(path), path).setTimes(timeMs, ++operationCount);
+    }
+
     @Override
     public List<String> listDirectory(String directory) {
         accessCounts.listingCount++;
@@ -438,6 +453,7 @@ public final class SimulatedDisk implements Disk {
             }
             accessCounts.writtenBytes += source.remaining();
             inode.write(source, Math.toIntExact(position));
+            inode.setTimes(operationCount, operationCount);
             usedBytes += inode.getSize() - previousSize;
         }
 

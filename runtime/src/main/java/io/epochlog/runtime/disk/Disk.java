@@ -43,6 +43,9 @@ public interface Disk {
     /** Returns when the file was created, which a rename keeps and a copy does not; or else when it was last modified. */
     long getCreationTimeMs(String path) throws IOException;
 
+    /** Returns the times of a file that exists. */
+    FileTimes getFileTimes(String path) throws IOException;
+
     /** Returns the sorted names in {@code directory}, or an empty list if it is absent. */
     List<String> listDirectory(String directory) throws IOException;
 

@@ -1,5 +1,9 @@
 package io.epochlog.server.disk;
 
+import java.nio.file.attribute.FileTime;
+import java.util.Objects;
+import java.util.Map;
+import io.epochlog.runtime.disk.FileTimes;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
@@ -130,6 +134,14 @@ public final class FileDisk implements Disk, Closeable {
         return Files.readAttributes(resolvePath(path), BasicFileAttributes.class)
                 .creationTime()
                 .toMillis();
+    }
+
+    @Override
+    public FileTimes getFileTimes(String path) throws IOException {
+        Map<String, Object> times = Files.readAttributes(resolvePath(path), "unix:lastModifiedTime,ctime");
+        return new FileTimes(
+                ((FileTime) Objects.requireNonNull(times.get("lastModifiedTime"))).toMillis(),
+                ((FileTime) Objects.requireNonNull(times.get("ctime"))).toMillis());
     }
 
     @Override

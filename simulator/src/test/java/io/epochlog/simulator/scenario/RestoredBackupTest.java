@@ -19,8 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A broker whose directory was copied file by file while it ran is in sync only once it holds the records. */
 final class RestoredBackupTest {
@@ -112,9 +110,8 @@ final class RestoredBackupTest {
         assertReplicaIsCompleteWhenItJoins();
     }
 
-    /** Marker, WAL position, sizes and last chunks are all right, so only a read or the scrub finds the hole. */
+    /** Marker, WAL position, sizes and last chunks are all right, so only the segment's change time shows the restore. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void holeAfterARestoreOverTheExistingFilesIsFoundBeforeTheReplicaJoins() throws IOException {
         scenario.getNode(C).kill();
         commitBatches(100);
@@ -126,6 +123,62 @@ final class RestoredBackupTest {
         assertThat(scenario.getNode(B).getMetrics().getCount("storage_repairs_total") > 0)
                 .as("isRepaired")
                 .isTrue();
+    }
+
+    /** The chunk after the segment's end would otherwise attribute the change to an interrupted checkpoint. */
+    @Test
+    void holeInACopyThatIsNewerThanTheManifestIsRepairedBeforeTheReplicaJoins() throws IOException {
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        String path = findFirstSegment(disk);
+        long modificationTimeMs = disk.getFileTimes(path).modificationTimeMs();
+        eraseSecondChunk(disk);
+        appendFirstBlock(path);
+        disk.setModificationTimeMs(path, modificationTimeMs);
+
+        assertReplicaIsCompleteWhenItJoins();
+    }
+
+    /** After a crash under load, most logs have such a segment. */
+    @Test
+    void segmentThatAnInterruptedCheckpointExtendedIsNotReadInFull() throws IOException {
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        String path = findFirstSegment(disk);
+        appendFirstBlock(path);
+        disk.getReadFaults().addUnreadableRange(path, 0, 1);
+
+        scenario.startBrokers(B);
+        scenario.waitUntil(() -> disk.listFiles("wal/unverified-").isEmpty());
+
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_damage_detections_total"))
+                .isZero();
+    }
+
+    @ParameterizedTest(name = "intoEmptyDirectory={0}")
+    @ValueSource(booleans = {false, true})
+    void crashBetweenTheCheckAndTheRepairRepeatsTheCheck(boolean intoEmptyDirectory) throws IOException {
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        if (intoEmptyDirectory) {
+            disk.restoreSnapshot(disk.captureSnapshot());
+        }
+        eraseSecondChunk(disk);
+        disk.setCapacityBytes(disk.getUsedBytes() + 60_000);
+        scenario.startBrokers(B);
+        scenario.waitUntil(() -> scenario.cluster.getCount("storage_damage_detections_total") > 0);
+        scenario.runForMs(100);
+        scenario.getNode(B).kill();
+        assertThat(scenario.cluster.getCount("storage_repairs_total")).isZero();
+        disk.setCapacityBytes(1 << 30);
+        // The first checkpoint after a start replaces the manifest.
+        for (String path : disk.listFiles("manifest")) {
+            disk.replaceFile(path, disk.readFile(path));
+        }
+
+        assertReplicaIsCompleteWhenItJoins();
     }
 
     @Test
@@ -199,12 +252,21 @@ final class RestoredBackupTest {
         assertThat(scenario.readBatches(B)).hasSize(100);
     }
 
-    private static void eraseSecondChunk(SimulatedDisk disk) throws IOException {
-        String path = disk.listFiles("logs/" + Scenario.PARTITION_ID).stream()
+    private void appendFirstBlock(String path) throws IOException {
+        try (DiskFile file = disk.open(path)) {
+            file.write(disk.readFile(path).limit(Disk.BLOCK_SIZE), file.getSize());
+        }
+    }
+
+    private static String findFirstSegment(SimulatedDisk disk) {
+        return disk.listFiles("logs/" + Scenario.PARTITION_ID).stream()
                 .filter(candidate -> candidate.endsWith(".segment"))
                 .findFirst()
                 .orElseThrow();
-        try (DiskFile file = disk.open(path)) {
+    }
+
+    private static void eraseSecondChunk(SimulatedDisk disk) throws IOException {
+        try (DiskFile file = disk.open(findFirstSegment(disk))) {
             file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), Disk.BLOCK_SIZE);
         }
     }

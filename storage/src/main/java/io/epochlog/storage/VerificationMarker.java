@@ -1,0 +1,58 @@
+package io.epochlog.storage;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.manifest.ManifestWriter;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A checkpoint writes segments before the manifest, so a segment that changed later may have been restored from a backup.
+ * The marker is an empty file whose name keeps the manifest's time until those segments are verified, because the next
+ * checkpoint replaces the manifest. It is in the WAL directory, where earlier releases ignore it. Every method blocks.
+ */
+final class VerificationMarker {
+    private static final Logger LOG = LoggerFactory.getLogger(VerificationMarker.class);
+    private static final String PATH_PREFIX = DataDirectory.WAL + "/unverified-";
+
+    private VerificationMarker() {}
+
+    /** Returns the time after which changed segments are unverified. Call it before anything writes the manifest. */
+    static long createMarker(Disk disk) throws IOException {
+        long timeMs = Long.MAX_VALUE;
+        for (String path : ManifestWriter.PATHS) {
+            if (FileIo.isAccessible(disk, path)) {
+                timeMs = Math.min(timeMs, disk.getFileTimes(path).modificationTimeMs());
+            }
+        }
+        if (timeMs == Long.MAX_VALUE) {
+            return timeMs;
+        }
+        for (String path : listMarkers(disk)) {
+            timeMs = Math.min(timeMs, Long.parseLong(path.substring(PATH_PREFIX.length())));
+        }
+        try {
+            disk.open(PATH_PREFIX + timeMs).close();
+            FileIo.syncDirectory(disk, DataDirectory.WAL);
+        } catch (IOException e) {
+            // A broker with a full disk must start. It cannot replace the manifest either.
+            LOG.warn("Cannot create path={}: {}", PATH_PREFIX + timeMs, e.toString());
+        }
+        return timeMs;
+    }
+
+    static void deleteMarkers(Disk disk) throws IOException {
+        for (String path : listMarkers(disk)) {
+            disk.delete(path);
+            FileIo.syncDirectory(disk, DataDirectory.WAL);
+        }
+    }
+
+    private static List<String> listMarkers(Disk disk) throws IOException {
+        return disk.listDirectory(DataDirectory.WAL).stream()
+                .map(name -> DataDirectory.WAL + "/" + name)
+                .filter(path -> path.matches(PATH_PREFIX + "\\d{1,18}"))
+                .toList();
+    }
+}
