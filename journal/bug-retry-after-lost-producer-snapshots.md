@@ -13,7 +13,19 @@ tell each other that their correction has failed, so the script's stall is 0.8 s
 **Cost.** For that hour, every batch of the partition is compared, new producers cannot write old timestamps, and KafkaJS, kafka-python and
 aiokafka producers without a retained batch fail until they are replaced. The record of the loss survives a restart from feature version 3.
 
-**Open.** KafkaJS's retry of its first batch has sequence 0 and new timestamps, as a new producer's batch has. Only refusing all new
-producers would exclude it (`firstBatchWithNewTimestampConflictsAfterEverySnapshotIsLost`, expected to fail). For the same reason the
-refusals end after an hour. Before feature version 3 a restart forgets the loss, and an estimated bound is lowered to the broker's time.
-The first fix lowered every bound, and a tester (a model) duplicated a record with a clock five minutes ahead.
+The first fix lowered every bound to the broker's time, and a tester (a model) duplicated a record with a clock five minutes ahead.
+
+**Second fix.** KafkaJS's retry of its first batch has sequence 0 and new timestamps, as a new producer's batch has, and the refusals
+ended after an hour. Only the producer ID tells them apart. The manifest already had ID ranges per run, but a single one for a small
+run, which spans the unissued IDs of other brokers' blocks, and none for an installed snapshot. Start snapshots now have up to 256.
+The salvage writes a placeholder entry for each ID of a lost block. That is an ordinary entry, so it needs no new format, never
+expires, and survives restarts and transfers from feature version 2. Three tests in `DeletedBatchMatchTest` fail without it.
+
+It costs up to 256 ranges (about 2 KB in each manifest entry, and 8 KB of heap) per run of a log that has dropped a segment. After a loss,
+an idle Java or librdkafka producer gets one failed batch however late it returns; other clients must be replaced.
+
+**Open.** Without the IDs, two executions leave the same state: producer P stored its first batch in the lost data and retries it with new
+timestamps, or P wrote only to other partitions and sends that batch for the first time. Refusing both stops every new KafkaJS producer.
+The IDs are unknown for a lost segment, an earlier release's snapshot, a forced leader's damaged snapshot, and ranges that were
+coalesced across more than 256 blocks of IDs. Listing them per segment needs a new manifest field.
+`firstBatchWithNewTimestampConflictsAfterEveryCopyOfItsSegmentIsLost` is the expected failure.

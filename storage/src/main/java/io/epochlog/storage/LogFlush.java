@@ -308,6 +308,15 @@ final class LogFlush {
     }
 
     private ProducerSnapshot writeSnapshot(long offset, ByteBuffer content) throws IOException {
+        if (runWriter.getPolicy().allowsSeveralRuns()) {
+            try {
+                // Unlike a copy of the blocks, a new run has the ID ranges that ProducerStateSalvage needs.
+                List<ProducerRun> runs = ProducerSnapshot.createInMemory(offset, content).listRuns();
+                return ProducerSnapshot.createFrom(offset, runWriter.addChanges(runs, List.of(), offset));
+            } catch (DamagedDataException e) {
+                damage = e;
+            }
+        }
         long fileId = nextFileId++;
         if (content.hasRemaining()) {
             runWriter.writeBlocks(fileId, 0, content);

@@ -157,7 +157,7 @@ final class PrefixFetch {
                         snapshot -> {
                             if (omitsLostEntries) {
                                 LOG.error(
-                                        "Every replica of partition={} has lost producer state below offset={}. For an hour, batches that may repeat deleted ones fail.",
+                                        "Every replica of partition={} has lost producer state below offset={}. Batches that may repeat deleted ones fail.",
                                         log.getPartitionId(),
                                         snapshot.offset());
                                 context.store().metrics().producerStateLosses.increment();

@@ -59,6 +59,17 @@ final class ProducerEntry {
         this.producerId = producerId;
     }
 
+    /**
+     * Returns the replacement of a lost entry, whose batches were at or after {@code baseOffset}. It has one deleted batch without
+     * a digest, which follows the first 2^30 sequences of epoch 0. Each of those therefore conflicts, and so does a batch of a
+     * higher epoch unless it is newer than all deleted records.
+     */
+    static ProducerEntry createPlaceholder(long producerId, long baseOffset) {
+        ProducerEntry entry = new ProducerEntry(producerId);
+        entry.addBatch((short) 0, HALF_SEQUENCE_RANGE - 1, 1, baseOffset);
+        return entry;
+    }
+
     /** Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
     static int addToSequence(int sequence, int increment) {
         return (sequence + increment) & Integer.MAX_VALUE;

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,6 +28,27 @@ public record ProducerIdRanges(List<Range> ranges) {
         int index = Search.countPrefix(
                 ranges.size(), candidate -> ranges.get(candidate).lastId() < producerId);
         return index < ranges.size() && ranges.get(index).firstId() <= producerId;
+    }
+
+    ProducerIdRanges closeAllGaps() {
+        return ranges.isEmpty()
+                ? this
+                : new ProducerIdRanges(List.of(new Range(ranges.getFirst().firstId(), ranges.getLast().lastId())));
+    }
+
+    /** Returns the sorted IDs of the narrowest ranges, as many ranges as have at most {@code maxIdCount} IDs together. */
+    long[] listIds(long maxIdCount) {
+        LongStream.Builder ids = LongStream.builder();
+        long remainingCount = maxIdCount;
+        for (Range range : ranges.stream()
+                .sorted(Comparator.comparingLong(range -> range.lastId() - range.firstId()))
+                .toList()) {
+            if (range.lastId() - range.firstId() < remainingCount) {
+                remainingCount -= range.lastId() - range.firstId() + 1;
+                LongStream.rangeClosed(range.firstId(), range.lastId()).forEach(ids);
+            }
+        }
+        return ids.build().sorted().toArray();
     }
 
     ProducerIdRanges addIds(long[] sortedIds) {

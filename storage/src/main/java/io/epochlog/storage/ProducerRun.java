@@ -35,6 +35,12 @@ public record ProducerRun(
         return new ProducerRun(offset, newFileId, blockCount, entryCount, idRanges, null);
     }
 
+    ProducerRun withSingleIdRange() {
+        return idRanges == null
+                ? this
+                : new ProducerRun(offset, fileId, blockCount, entryCount, idRanges.closeAllGaps(), content);
+    }
+
     /** Reads at most {@code maxCount} blocks, without verifying them. Blocks. */
     ByteBuffer readBlocks(Disk disk, PartitionId partitionId, int firstIndex, int maxCount)
             throws DamagedDataException {

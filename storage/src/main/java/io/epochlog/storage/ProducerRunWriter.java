@@ -83,14 +83,12 @@ final class ProducerRunWriter {
         if (!inMemory) {
             writeBlocks(fileId, writtenBlockCount, blocks.takeBlocks());
         }
-        // Each checkpoint repeats the ranges in the manifest, and a small run is cheap to read instead.
-        int rangeCount = entryCount >= policy.getLargeEntryCount() ? ProducerIdRanges.MAX_RANGE_COUNT : 1;
         return new ProducerRun(
                 offset,
                 fileId,
                 blocks.getBlockCount(),
                 entryCount,
-                ids.buildRanges(rangeCount),
+                ids.buildRanges(ProducerIdRanges.MAX_RANGE_COUNT),
                 inMemory ? blocks.takeBlocks() : null);
     }
 

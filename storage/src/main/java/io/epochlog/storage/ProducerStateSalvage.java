@@ -7,18 +7,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last resort once every replica has lost the producer state below its log start, without which the partition could never
  * accept a new producer again. It corrects single flipped bits in the snapshot, and if {@code omitsLostEntries} leaves out the
- * rest. That concerns only batches that retention or an operator has deleted. The constructor runs on the state thread, and
+ * rest. A producer that the manifest lists for a lost block gets a {@link ProducerEntry#createPlaceholder placeholder}.
+ * That concerns only batches that retention or an operator has deleted. The constructor runs on the state thread, and
  * {@link #createSnapshot} in a task of {@link ProducerFiles}.
  */
 final class ProducerStateSalvage {
+    /** Well below a broker's block of IDs. A wider range can include the unissued rest of a block, which new producers need. */
+    private static final int MAX_LISTED_ID_COUNT = 1 << 20;
+
     private final PartitionId partitionId;
     private final StoredLog storedLog;
     private final long logStartOffset;
@@ -37,7 +40,8 @@ final class ProducerStateSalvage {
             throws IOException, DamagedDataException {
         List<ProducerRun> runs = new ArrayList<>();
         for (ProducerRun run : storedLog.startProducers().listRuns()) {
-            runs.add(writer.writeTransferableRun(salvageEntries(reader.getDisk(), run), run.offset()));
+            long startOffset = runs.isEmpty() ? 0 : runs.getLast().offset();
+            runs.add(writer.writeTransferableRun(salvageEntries(reader.getDisk(), run, startOffset), run.offset()));
         }
         ProducerSnapshot snapshot =
                 ProducerSnapshot.createFrom(storedLog.startProducers().offset(), runs);
@@ -57,14 +61,31 @@ final class ProducerStateSalvage {
                         0));
     }
 
-    private ProducerCursor salvageEntries(Disk disk, ProducerRun run) {
-        Iterator<Integer> blockIndexes = IntStream.range(0, run.blockCount()).iterator();
-        Deque<ProducerEntry> entries = new ArrayDeque<>();
-        return () -> {
-            while (entries.isEmpty() && blockIndexes.hasNext()) {
-                entries.addAll(salvageBlock(disk, run, blockIndexes.next()));
+    /** The run holds the effect of the batches from {@code startOffset} on. */
+    private ProducerCursor salvageEntries(Disk disk, ProducerRun run, long startOffset) {
+        long[] ids = omitsLostEntries && run.idRanges() != null ? run.idRanges().listIds(MAX_LISTED_ID_COUNT) : new long[0];
+        return new ProducerCursor() {
+            private final Deque<ProducerEntry> entries = new ArrayDeque<>();
+            private int blockIndex;
+            private int idIndex;
+            private boolean followsLostBlock;
+
+            @Override
+            public @Nullable ProducerEntry readEntry() throws DamagedDataException {
+                while (entries.isEmpty() && blockIndex < run.blockCount()) {
+                    entries.addAll(salvageBlock(disk, run, blockIndex++));
+                    followsLostBlock |= entries.isEmpty();
+                }
+                ProducerEntry next = entries.peekFirst();
+                while (idIndex < ids.length && (next == null || ids[idIndex] <= next.getProducerId())) {
+                    long producerId = ids[idIndex++];
+                    if (followsLostBlock && (next == null || producerId < next.getProducerId())) {
+                        return ProducerEntry.createPlaceholder(producerId, startOffset);
+                    }
+                }
+                followsLostBlock = false;
+                return entries.pollFirst();
             }
-            return entries.pollFirst();
         };
     }
 

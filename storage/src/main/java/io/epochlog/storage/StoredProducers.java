@@ -98,7 +98,15 @@ record StoredProducers(
      * of the end of an earlier segment.
      */
     ProducerSnapshot advanceSnapshot(long offset, ProducerRunWriter writer) throws IOException, DamagedDataException {
-        return runQuery(offset, snapshot -> writeSnapshot(snapshot, offset, writer, false));
+        ProducerSnapshot result = runQuery(offset, snapshot -> writeSnapshot(snapshot, offset, writer, false));
+        // Each checkpoint repeats the ID ranges in the manifest. A small run is cheap to read instead, and this snapshot can
+        // be recomputed.
+        List<ProducerRun> runs = result.runs().stream()
+                .map(run -> writer.getPolicy().isLarge(run) || log.startProducers().listRuns().contains(run)
+                        ? run
+                        : run.withSingleIdRange())
+                .toList();
+        return ProducerSnapshot.createFrom(result.offset(), runs);
     }
 
     /** Like {@link #advanceSnapshot}, for a snapshot that replaces the segments below {@code offset}. */

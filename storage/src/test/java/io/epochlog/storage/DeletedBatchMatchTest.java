@@ -1,5 +1,7 @@
 package io.epochlog.storage;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,7 +68,8 @@ class DeletedBatchMatchTest {
         replicas.restartAll();
 
         for (StoreFixture fixture : replicas.stores) {
-            assertThat(fixture.checkSequence(fixture.getLog(), 0, 0, 0, 1)).isEqualTo(new SequenceCheck.Next(true));
+            assertThat(fixture.checkSequence(fixture.getLog(), 0, 0, 0, 1)).isInstanceOf(SequenceCheck.OldDuplicate.class);
+            assertThat(fixture.checkSequence(fixture.getLog(), 1, 0, 0, 1)).isEqualTo(new SequenceCheck.Next(true));
             assertThat(matchBatch(fixture, createBatch(0, 0, TIMESTAMP_MS, "a")))
                     .isEqualTo(CONFLICT);
             assertThat(matchBatch(fixture, createBatch(1, 0, TIMESTAMP_MS + 1, "a")))
@@ -98,11 +101,82 @@ class DeletedBatchMatchTest {
                 .isEqualTo(TIMESTAMP_MS);
     }
 
-    /** KafkaJS's retry of its first batch equals a new producer's first batch in everything that a broker can still see. */
+    /** KafkaJS's retry of its first batch differs from a new producer's first batch only in its producer ID. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void firstBatchWithNewTimestampConflictsAfterEverySnapshotIsLost() throws IOException {
         loseSnapshots();
+        assertThat(matchBatch(first, createBatch(0, 0, TIMESTAMP_MS + 1, "a"))).isEqualTo(CONFLICT);
+    }
+
+    /** Each broker issues IDs from its own block, so a new ID can lie between two lost ones. */
+    @ParameterizedTest(name = "transferred={0}")
+    @ValueSource(booleans = {false, true})
+    void onlyLostProducersConflictLongAfterEverySnapshotIsLost(boolean transferred) throws IOException {
+        commitBatch(createBatch(4_000_000, 3, TIMESTAMP_MS, "b"));
+        if (transferred) {
+            deleteRecords();
+            LogSnapshot snapshot = first.awaitResult(first.getLog()::createSnapshot);
+            for (StoreFixture fixture : replicas.stores) {
+                fixture.<Boolean>awaitResult(
+                        callback -> fixture.getLog().installSnapshot(snapshot, false, () -> callback.accept(true)));
+            }
+        }
+        loseSnapshots();
+        replicas.stores.forEach(fixture -> fixture.node.shiftWallClock(7_200_000));
+        replicas.restartAll();
+
+        for (StoreFixture fixture : replicas.stores) {
+            assertThat(fixture.checkSequence(fixture.getLog(), 0, 0, 0, 1)).isNotInstanceOf(SequenceCheck.Next.class);
+            assertThat(matchBatch(fixture, createBatch(0, 0, TIMESTAMP_MS + 1, "a")))
+                    .isEqualTo(CONFLICT);
+            assertThat(matchBatch(fixture, createBatch(4_000_000, 3, TIMESTAMP_MS, "b")))
+                    .isEqualTo(CONFLICT);
+            assertThat(matchBatch(fixture, createBatch(4_000_000, 4, TIMESTAMP_MS, "b")))
+                    .isEqualTo(CONFLICT);
+            assertThat(matchBatch(fixture, createBatch(4_000_000, 5, TIMESTAMP_MS + 1, "c")))
+                    .isEqualTo(ABSENT);
+            assertThat(matchBatch(fixture, createBatch(1, 0, TIMESTAMP_MS, "a")))
+                    .isEqualTo(ABSENT);
+        }
+    }
+
+    @Test
+    void lostBlockOfEverySnapshotAffectsOnlyItsProducers() throws IOException {
+        for (int producerId = 1; producerId <= 3 * PRODUCER_COUNT; producerId++) {
+            commitBatch(createBatch(producerId, 0, TIMESTAMP_MS, "a"));
+        }
+        deleteRecords();
+        for (StoreFixture fixture : replicas.stores) {
+            for (String path : fixture.listFiles(".producers")) {
+                if (fixture.disk.getFileSize(path) > ProducerBlocks.BLOCK_BYTES) {
+                    fixture.disk.flipBit(path, 8L * ProducerBlocks.BLOCK_BYTES + 200);
+                    fixture.disk.flipBit(path, 8L * ProducerBlocks.BLOCK_BYTES + 201);
+                }
+            }
+        }
+        restartAndAwaitProducerState();
+        first.simulation.runForMs(60_000);
+
+        List<BatchMatch> matches = IntStream.rangeClosed(0, 3 * PRODUCER_COUNT)
+                .mapToObj(producerId -> matchBatch(first, createBatch(producerId, 0, TIMESTAMP_MS + 1, "a")))
+                .toList();
+        assertThat(matches)
+                .startsWith(new BatchMatch.Stored(0, 1))
+                .contains(CONFLICT)
+                .allMatch(match -> match.equals(CONFLICT) || match instanceof BatchMatch.Stored);
+    }
+
+    /** The manifest lists no producer IDs for a segment, so this retry equals a new producer's first batch. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void firstBatchWithNewTimestampConflictsAfterEveryCopyOfItsSegmentIsLost() {
+        replicas.evictCaches();
+        for (StoreFixture fixture : replicas.stores) {
+            fixture.disk.listFiles(DataDirectory.LOGS).forEach(fixture.disk::deleteTree);
+            fixture.getLog().advanceLogStart(1);
+            fixture.awaitDurable();
+        }
+        restartAndAwaitProducerState();
         assertThat(matchBatch(first, createBatch(0, 0, TIMESTAMP_MS + 1, "a"))).isEqualTo(CONFLICT);
     }
 
@@ -142,6 +216,10 @@ class DeletedBatchMatchTest {
             }
             fixture.disk.syncDirectory(DataDirectory.LOGS);
         }
+        restartAndAwaitProducerState();
+    }
+
+    private void restartAndAwaitProducerState() {
         replicas.restartAll();
         for (StoreFixture fixture : replicas.stores) {
             for (int attempt = 0;
