@@ -21,8 +21,8 @@ does. And a restore over existing files keeps the marker, so a file that is long
 
 **Restore over existing files.** With a current WAL, a hole that changed neither a file's size nor its last chunk still waited for a
 read or the scrub. No restore can keep a file's ctime, and a checkpoint writes segments before the manifest. So start-up now reads
-each segment whose ctime is after the manifest's mtime. `cp -r` also renews that mtime, but overwrites the copy marker, which now
-counts as a copy. A crash during a checkpoint leaves most active segments newer than the manifest; reading them all would delay
+each segment whose ctime is after the manifest's mtime. `cp -r` also renews that mtime, but overwrites the copy marker, which
+makes every segment suspect. A crash during a checkpoint leaves most active segments newer than the manifest; reading them all would delay
 every rejoin, so one with a chunk after its end and equal ctime and mtime is exempt. The check relies on the host's clock not
 being set back between the last checkpoint and the restore.
 
@@ -31,4 +31,6 @@ the findings reached the `scrub` file. A crash in between left the replica in sy
 
 `holeAfterARestoreOverTheExistingFilesIsFoundBeforeTheReplicaJoins`, `holeInACopyThatIsNewerThanTheManifestIsRepairedBeforeTheReplicaJoins`
 and `crashBetweenTheCheckAndTheRepairRepeatsTheCheck` fail without these fixes. They cost one `stat` per segment before a replica
-rejoins. `chown -R` on a stopped broker looks like `cp -a`, and causes one full read.
+rejoins. `chown -R` on a stopped broker looks like `cp -a`, and causes one full read. On all brokers at once that would stop
+writes for hours, so a replica that writes need waits only 1 s unless damage has shown, and is checked in the background. Waiting
+would add no copy of the records, and the next replica to join is checked in full.

@@ -2,6 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.protocol.FollowerMessage;
@@ -305,6 +306,7 @@ final class Follower implements Role {
                         log.getPartitionId(),
                         context.controller().isLogLost(log.getPartitionId()),
                         session.getLeaderId(),
+                        this::isRequiredForWrites,
                         () -> {
                             if (phase instanceof Verifying) {
                                 sendFetchStart();
@@ -348,6 +350,16 @@ final class Follower implements Role {
     private RemoteRepairSource connectToLeader(BrokerState leader) {
         return new RemoteRepairSource(
                 context.runtime(), session.getLeaderId(), leader.profile().peerEndpoint());
+    }
+
+    private boolean isRequiredForWrites() {
+        MetadataImage image = context.controller().getImage();
+        Topic topic = image.findTopic(log.getPartitionId().topicId());
+        PartitionState current = image.findPartition(log.getPartitionId());
+        return topic != null
+                && current != null
+                && current.isr().stream().filter(image::isLive).count()
+                        < topic.config().getMinInSyncReplicas();
     }
 
     private void sendFetchStart() {

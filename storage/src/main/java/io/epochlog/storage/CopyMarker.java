@@ -22,17 +22,29 @@ final class CopyMarker {
     static List<String> listCopiedMarkers(Disk disk) throws IOException {
         List<String> copiedPaths = new ArrayList<>();
         for (String path : listMarkers(disk)) {
-            long creationTimeMs = disk.getCreationTimeMs(path);
-            if (!path.equals(PATH_PREFIX + creationTimeMs)
-                    || disk.getFileTimes(path).modificationTimeMs() > creationTimeMs + MAX_CREATION_DURATION_MS) {
+            if (!path.equals(PATH_PREFIX + disk.getCreationTimeMs(path))) {
                 copiedPaths.add(path);
             }
         }
         return copiedPaths;
     }
 
-    /** Leaves only a marker that is no copy. */
+    static List<String> listOverwrittenMarkers(Disk disk) throws IOException {
+        List<String> overwrittenPaths = new ArrayList<>();
+        for (String path : listMarkers(disk)) {
+            if (disk.getFileTimes(path).modificationTimeMs()
+                    > disk.getCreationTimeMs(path) + MAX_CREATION_DURATION_MS) {
+                overwrittenPaths.add(path);
+            }
+        }
+        return overwrittenPaths;
+    }
+
+    /** Leaves only a marker that is neither a copy nor overwritten. */
     static void renewMarker(Disk disk) throws IOException {
+        for (String path : listOverwrittenMarkers(disk)) {
+            disk.delete(path);
+        }
         for (String path : listCopiedMarkers(disk)) {
             disk.delete(path);
         }

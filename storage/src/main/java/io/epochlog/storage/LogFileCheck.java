@@ -1,15 +1,16 @@
 package io.epochlog.storage;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.epochlog.metadata.PartitionId;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One check that a log's files hold what the manifest lists. It has one read in progress. Confined to the state thread. */
 final class LogFileCheck {
@@ -38,22 +39,31 @@ final class LogFileCheck {
         endOffset = log.getStoredLog().getEndOffset();
     }
 
-    /**
-     * Reads what the last checkpoints wrote, which files that were copied before the manifest lack, and then each segment that
-     * another program changed after {@code manifestTimeMs}. Reports no damage.
-     */
-    void checkNewestFiles(long manifestTimeMs, Runnable onFailure) {
+    /** Reads what the last checkpoints wrote, which files that were copied before the manifest lack. Reports no damage. */
+    void checkNewestFiles(Runnable onFailure) {
         StoredLog storedLog = log.getStoredLog();
-        Runnable onDamage = () -> {
-            onFailure.run();
-            onComplete.run();
-        };
         context.readInBackground(
                 partitionId,
                 ReadPriority.CONSUMER,
-                reader -> listChangedSegments(reader, verifyNewestFiles(reader, storedLog), manifestTimeMs),
-                segments -> verifySegments(storedLog, segments, 0, onDamage),
-                _ -> onDamage.run(),
+                reader -> verifyNewestFiles(reader, storedLog),
+                _ -> onComplete.run(),
+                _ -> {
+                    onFailure.run();
+                    onComplete.run();
+                },
+                null);
+    }
+
+    /** Passes on the segments that another program may have changed after {@code manifestTimeMs}. */
+    void findChangedSegments(long manifestTimeMs, Consumer<Deque<Segment>> callback) {
+        StoredLog storedLog = log.getStoredLog();
+        Consumer<Deque<Segment>> completion = callback.andThen(_ -> onComplete.run());
+        context.readInBackground(
+                partitionId,
+                ReadPriority.CONSUMER,
+                reader -> listChangedSegments(reader, storedLog, manifestTimeMs),
+                completion,
+                _ -> completion.accept(new ArrayDeque<>(storedLog.segments())),
                 null);
     }
 
@@ -105,22 +115,31 @@ final class LogFileCheck {
         return segments;
     }
 
-    private void verifySegments(StoredLog storedLog, Deque<Segment> segments, long minOffset, Runnable onDamage) {
-        while (!segments.isEmpty() && segments.getFirst().endOffset() <= minOffset) {
+    /** Reads the offsets of {@code segments} from {@code minOffset} on, up to the first damage, which it does not report. */
+    void checkSegments(Deque<Segment> segments, long minOffset, Runnable onFailure) {
+        StoredLog storedLog = log.getStoredLog();
+        long startOffset = Math.max(minOffset, storedLog.start().offset());
+        while (!segments.isEmpty() && segments.getFirst().endOffset() <= startOffset) {
             segments.removeFirst();
         }
-        if (segments.isEmpty() || log.isDeleted()) {
+        long offset = segments.isEmpty()
+                ? Long.MAX_VALUE
+                : Math.max(startOffset, segments.getFirst().baseOffset());
+        if (log.isDeleted() || offset >= storedLog.getEndOffset()) {
             onComplete.run();
             return;
         }
-        Segment segment = segments.getFirst();
+        Segment segment = storedLog.listSegmentsFrom(offset).getFirst();
         context.readInBackground(
                 partitionId,
                 ReadPriority.REBUILD,
                 reader -> new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
-                        .verifyChunks(Math.max(minOffset, segment.baseOffset())),
-                intact -> verifySegments(storedLog, segments, intact.endOffset(), onDamage),
-                _ -> onDamage.run(),
+                        .verifyChunks(offset),
+                intact -> checkSegments(segments, intact.endOffset(), onFailure),
+                _ -> {
+                    onFailure.run();
+                    onComplete.run();
+                },
                 null);
     }
 

@@ -311,7 +311,8 @@ final class LogFlush {
         if (runWriter.getPolicy().allowsSeveralRuns()) {
             try {
                 // Unlike a copy of the blocks, a new run has the ID ranges that ProducerStateSalvage needs.
-                List<ProducerRun> runs = ProducerSnapshot.createInMemory(offset, content).listRuns();
+                List<ProducerRun> runs =
+                        ProducerSnapshot.createInMemory(offset, content).listRuns();
                 return ProducerSnapshot.createFrom(offset, runWriter.addChanges(runs, List.of(), offset));
             } catch (DamagedDataException e) {
                 damage = e;

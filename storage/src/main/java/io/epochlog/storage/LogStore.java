@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,14 @@ public interface LogStore {
      * damage is repaired as far as broker {@code sourceId} has the records. It can be dropped once a later call for the log is made.
      *
      * @param readsAllRecords whether to verify every record, and not only the end of the newest files
+     * @param required whether the partition refuses writes without this replica, which bounds a wait without evidence of damage
      */
-    void awaitVerifiedLog(PartitionId partitionId, boolean readsAllRecords, int sourceId, Runnable callback);
+    void awaitVerifiedLog(
+            PartitionId partitionId,
+            boolean readsAllRecords,
+            int sourceId,
+            BooleanSupplier required,
+            Runnable callback);
 
     QuarantineDirectory getQuarantine();
 

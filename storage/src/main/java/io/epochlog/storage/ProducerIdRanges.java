@@ -1,12 +1,12 @@
 package io.epochlog.storage;
 
-import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A superset of some producer IDs, as a bounded number of ranges. Each broker allocates ascending IDs from a block of its
@@ -33,7 +33,8 @@ public record ProducerIdRanges(List<Range> ranges) {
     ProducerIdRanges closeAllGaps() {
         return ranges.isEmpty()
                 ? this
-                : new ProducerIdRanges(List.of(new Range(ranges.getFirst().firstId(), ranges.getLast().lastId())));
+                : new ProducerIdRanges(List.of(
+                        new Range(ranges.getFirst().firstId(), ranges.getLast().lastId())));
     }
 
     /** Returns the sorted IDs of the narrowest ranges, as many ranges as have at most {@code maxIdCount} IDs together. */

@@ -63,7 +63,8 @@ final class ProducerStateSalvage {
 
     /** The run holds the effect of the batches from {@code startOffset} on. */
     private ProducerCursor salvageEntries(Disk disk, ProducerRun run, long startOffset) {
-        long[] ids = omitsLostEntries && run.idRanges() != null ? run.idRanges().listIds(MAX_LISTED_ID_COUNT) : new long[0];
+        long[] ids =
+                omitsLostEntries && run.idRanges() != null ? run.idRanges().listIds(MAX_LISTED_ID_COUNT) : new long[0];
         return new ProducerCursor() {
             private final Deque<ProducerEntry> entries = new ArrayDeque<>();
             private int blockIndex;

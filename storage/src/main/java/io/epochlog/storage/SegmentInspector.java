@@ -1,8 +1,8 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.FileTimes;
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.segment.ExtentSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,7 +88,10 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
             return true;
         }
         return times.changeTimeMs() > manifestTimeMs
-                && !(last && times.changeTimeMs() == times.modificationTimeMs() && hasChunkAfterEnd(path));
+                && !(last
+                        && manifestTimeMs != VerificationMarker.UNKNOWN_TIME_MS
+                        && times.changeTimeMs() == times.modificationTimeMs()
+                        && hasChunkAfterEnd(path));
     }
 
     private boolean hasChunkAfterEnd(String path) throws DamagedDataException {

@@ -1,21 +1,21 @@
 package io.epochlog.storage;
 
-import java.util.function.BooleanSupplier;
 import io.epochlog.metadata.PartitionId;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest and its
- * {@link VerificationMarker changed} files, and at most one full check: if that fails, if the directory is a {@link CopyMarker copy},
- * or on request. Confined to the state thread.
+ * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest files and of its
+ * {@link VerificationMarker changed} segments, and at most one full check: if one of those fails, if the directory is a {@link
+ * CopyMarker copy}, or on request. Confined to the state thread.
  */
 final class StartupVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(StartupVerifier.class);
@@ -24,14 +24,22 @@ final class StartupVerifier {
     private static final long ALL_CHECKS_TIMEOUT_MS = 500;
     private static final long POLL_INTERVAL_MS = 10;
 
+    /**
+     * A change of a segment's inode can also be a chown, on every broker. So after this time its check continues in the
+     * background if the partition refuses writes without this replica.
+     */
+    private static final long CHANGED_SEGMENTS_TIMEOUT_MS = 1_000;
+
+    private static final long REQUIRED_POLL_INTERVAL_MS = 250;
+
     private final StoreContext context;
     private final StoreJournal journal;
     private final Map<PartitionId, Progress> progressByPartition = new HashMap<>();
-    private final CheckQueue newestFileChecks = new CheckQueue(MAX_NEWEST_FILE_CHECK_COUNT, this::checkNewestFiles);
-    private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT, this::checkAllFiles);
+    private final CheckQueue newestFileChecks = new CheckQueue(MAX_NEWEST_FILE_CHECK_COUNT);
+    private final CheckQueue changedSegmentChecks = new CheckQueue(MAX_FULL_CHECK_COUNT);
+    private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT);
 
     private final boolean copied;
-    private final long manifestTimeMs;
     private BooleanSupplier findingsSaved = () -> true;
     private boolean started;
     private boolean renewalScheduled;
@@ -40,12 +48,21 @@ final class StartupVerifier {
         int pendingCheckCount;
         boolean fullCheckRequested;
 
+        BooleanSupplier required = () -> false;
+
         @Nullable
         Runnable callback;
+
+        void runCallback() {
+            Runnable dueCallback = callback;
+            callback = null;
+            if (dueCallback != null) {
+                dueCallback.run();
+            }
+        }
     }
 
     StartupVerifier(StoreContext context, StoreJournal journal, long manifestTimeMs) throws IOException {
-        this.manifestTimeMs = manifestTimeMs;
         this.context = context;
         this.journal = journal;
         copied = !CopyMarker.listCopiedMarkers(context.disk()).isEmpty();
@@ -60,7 +77,13 @@ final class StartupVerifier {
                 if (copied) {
                     requestFullCheck(log);
                 } else {
-                    newestFileChecks.addCheck(log, progress);
+                    newestFileChecks.addCheck(
+                            log, progress, check -> check.checkNewestFiles(() -> requestFullCheck(log)));
+                    newestFileChecks.addCheck(
+                            log,
+                            progress,
+                            check -> check.findChangedSegments(
+                                    manifestTimeMs, segments -> requestSegmentCheck(log, progress, segments)));
                 }
             }
         }
@@ -74,6 +97,7 @@ final class StartupVerifier {
     void startDueChecks() {
         started = true;
         newestFileChecks.startDueChecks();
+        changedSegmentChecks.startDueChecks();
         fullChecks.startDueChecks();
         if (!renewalScheduled) {
             renewalScheduled = true;
@@ -83,7 +107,8 @@ final class StartupVerifier {
 
     /** The markers stay until all checks are complete and their findings are durable, so that an earlier crash repeats them. */
     private void renewMarkerAfterChecks() {
-        if (newestFileChecks.runningCount + fullChecks.runningCount > 0 || !findingsSaved.getAsBoolean()) {
+        if (newestFileChecks.runningCount + changedSegmentChecks.runningCount + fullChecks.runningCount > 0
+                || !findingsSaved.getAsBoolean()) {
             context.loop().scheduleMs(POLL_INTERVAL_MS, this::renewMarkerAfterChecks);
         } else {
             context.threads().getMaintenanceThread().execute(this::renewMarker);
@@ -94,18 +119,23 @@ final class StartupVerifier {
         Progress progress = progressByPartition.get(log.getPartitionId());
         if (progress != null && !progress.fullCheckRequested) {
             progress.fullCheckRequested = true;
-            fullChecks.addCheck(log, progress);
+            fullChecks.addCheck(log, progress, LogFileCheck::checkAllFiles);
             fullChecks.startDueChecks();
         }
     }
 
-    /** Runs {@code callback}, possibly inside the call, once no check of the log is pending. A later call replaces it. */
-    void awaitChecks(LogState log, Runnable callback) {
+    /**
+     * Runs {@code callback}, possibly inside the call, once no check of the log is pending. A later call replaces it.
+     *
+     * @param required whether the partition refuses writes without this replica
+     */
+    void awaitChecks(LogState log, BooleanSupplier required, Runnable callback) {
         Progress progress = progressByPartition.get(log.getPartitionId());
         if (progress == null || progress.pendingCheckCount == 0) {
             callback.run();
         } else {
             progress.callback = callback;
+            progress.required = required;
             startDueChecks();
         }
     }
@@ -142,28 +172,37 @@ final class StartupVerifier {
         }
     }
 
-    private void checkNewestFiles(LogState log, Runnable onComplete) {
-        new LogFileCheck(context, journal, log, onComplete).checkNewestFiles(manifestTimeMs, () -> requestFullCheck(log));
+    private void requestSegmentCheck(LogState log, Progress progress, Deque<Segment> segments) {
+        if (!segments.isEmpty() && !progress.fullCheckRequested) {
+            changedSegmentChecks.addCheck(
+                    log, progress, check -> check.checkSegments(segments, 0, () -> requestFullCheck(log)));
+            context.loop().scheduleMs(CHANGED_SEGMENTS_TIMEOUT_MS, () -> releaseIfRequired(progress));
+        }
     }
 
-    private void checkAllFiles(LogState log, Runnable onComplete) {
-        new LogFileCheck(context, journal, log, onComplete).checkAllFiles();
+    private void releaseIfRequired(Progress progress) {
+        if (progress.pendingCheckCount == 0 || progress.fullCheckRequested) {
+            return;
+        }
+        if (progress.pendingCheckCount == 1 && progress.required.getAsBoolean()) {
+            progress.runCallback();
+        }
+        context.loop().scheduleMs(REQUIRED_POLL_INTERVAL_MS, () -> releaseIfRequired(progress));
     }
 
     private final class CheckQueue {
         private final int maxRunningCount;
-        private final BiConsumer<LogState, Runnable> check;
         private final Deque<Runnable> waitingChecks = new ArrayDeque<>();
         private int runningCount;
 
-        CheckQueue(int maxRunningCount, BiConsumer<LogState, Runnable> check) {
+        CheckQueue(int maxRunningCount) {
             this.maxRunningCount = maxRunningCount;
-            this.check = check;
         }
 
-        void addCheck(LogState log, Progress progress) {
+        void addCheck(LogState log, Progress progress, Consumer<LogFileCheck> check) {
             progress.pendingCheckCount++;
-            waitingChecks.add(() -> check.accept(log, () -> context.loop().execute(() -> completeCheck(progress))));
+            waitingChecks.add(() -> check.accept(new LogFileCheck(
+                    context, journal, log, () -> context.loop().execute(() -> completeCheck(progress)))));
         }
 
         void startDueChecks() {
@@ -176,10 +215,8 @@ final class StartupVerifier {
         private void completeCheck(Progress progress) {
             runningCount--;
             StartupVerifier.this.startDueChecks();
-            Runnable callback = progress.callback;
-            if (--progress.pendingCheckCount == 0 && callback != null) {
-                progress.callback = null;
-                callback.run();
+            if (--progress.pendingCheckCount == 0) {
+                progress.runCallback();
             }
         }
     }

@@ -99,10 +99,12 @@ record StoredProducers(
      */
     ProducerSnapshot advanceSnapshot(long offset, ProducerRunWriter writer) throws IOException, DamagedDataException {
         ProducerSnapshot result = runQuery(offset, snapshot -> writeSnapshot(snapshot, offset, writer, false));
-        // Each checkpoint repeats the ID ranges in the manifest. A small run is cheap to read instead, and this snapshot can
+        // Each checkpoint repeats the ID ranges in the manifest. A small run is cheap to read instead, and this
+        // snapshot can
         // be recomputed.
         List<ProducerRun> runs = result.runs().stream()
-                .map(run -> writer.getPolicy().isLarge(run) || log.startProducers().listRuns().contains(run)
+                .map(run -> writer.getPolicy().isLarge(run)
+                                || log.startProducers().listRuns().contains(run)
                         ? run
                         : run.withSingleIdRange())
                 .toList();

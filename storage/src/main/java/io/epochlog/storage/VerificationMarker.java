@@ -13,6 +13,8 @@ import org.slf4j.LoggerFactory;
  * checkpoint replaces the manifest. It is in the WAL directory, where earlier releases ignore it. Every method blocks.
  */
 final class VerificationMarker {
+    static final long UNKNOWN_TIME_MS = 0;
+
     private static final Logger LOG = LoggerFactory.getLogger(VerificationMarker.class);
     private static final String PATH_PREFIX = DataDirectory.WAL + "/unverified-";
 
@@ -22,13 +24,17 @@ final class VerificationMarker {
     static long createMarker(Disk disk) throws IOException {
         long timeMs = Long.MAX_VALUE;
         for (String path : ManifestWriter.PATHS) {
-            if (FileIo.isAccessible(disk, path)) {
+            try {
                 timeMs = Math.min(timeMs, disk.getFileTimes(path).modificationTimeMs());
+            } catch (IOException e) {
+                LOG.debug("Ignoring path={}, which is absent or damaged: {}", path, e.toString());
             }
         }
         if (timeMs == Long.MAX_VALUE) {
             return timeMs;
         }
+        // A copy that preserves no times has also renewed the manifest's.
+        timeMs = CopyMarker.listOverwrittenMarkers(disk).isEmpty() ? timeMs : UNKNOWN_TIME_MS;
         for (String path : listMarkers(disk)) {
             timeMs = Math.min(timeMs, Long.parseLong(path.substring(PATH_PREFIX.length())));
         }

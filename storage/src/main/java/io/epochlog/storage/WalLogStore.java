@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,8 @@ public final class WalLogStore implements LogStore {
     private final DirectoryMonitor directoryMonitor;
     private DirectoryIdentity identity;
 
-    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal, long manifestTimeMs) throws IOException {
+    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal, long manifestTimeMs)
+            throws IOException {
         this.context = context;
         this.identity = identity;
         this.journal = journal;
@@ -198,7 +200,12 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
-    public void awaitVerifiedLog(PartitionId partitionId, boolean readsAllRecords, int sourceId, Runnable callback) {
+    public void awaitVerifiedLog(
+            PartitionId partitionId,
+            boolean readsAllRecords,
+            int sourceId,
+            BooleanSupplier required,
+            Runnable callback) {
         LogState log = Objects.requireNonNull(state.findLog(partitionId));
         if (readsAllRecords && log.getLogEndOffset() == 0) {
             verifier.awaitAllChecks(callback);
@@ -207,7 +214,7 @@ public final class WalLogStore implements LogStore {
         if (readsAllRecords) {
             verifier.requestFullCheck(log);
         }
-        verifier.awaitChecks(log, () -> journal.getRepairs().awaitRepair(log, sourceId, callback));
+        verifier.awaitChecks(log, required, () -> journal.getRepairs().awaitRepair(log, sourceId, callback));
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.epochlog.storage;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -68,7 +68,8 @@ class DeletedBatchMatchTest {
         replicas.restartAll();
 
         for (StoreFixture fixture : replicas.stores) {
-            assertThat(fixture.checkSequence(fixture.getLog(), 0, 0, 0, 1)).isInstanceOf(SequenceCheck.OldDuplicate.class);
+            assertThat(fixture.checkSequence(fixture.getLog(), 0, 0, 0, 1))
+                    .isInstanceOf(SequenceCheck.OldDuplicate.class);
             assertThat(fixture.checkSequence(fixture.getLog(), 1, 0, 0, 1)).isEqualTo(new SequenceCheck.Next(true));
             assertThat(matchBatch(fixture, createBatch(0, 0, TIMESTAMP_MS, "a")))
                     .isEqualTo(CONFLICT);

@@ -1,7 +1,7 @@
 package io.epochlog.testkit;
 
-import io.epochlog.runtime.disk.FileTimes;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.FileTimes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,8 +1,8 @@
 package io.epochlog.testkit;
 
-import io.epochlog.runtime.disk.FileTimes;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.runtime.disk.FileTimes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;

@@ -1,14 +1,11 @@
 package io.epochlog.server.disk;
 
-import java.nio.file.attribute.FileTime;
-import java.util.Objects;
-import java.util.Map;
-import io.epochlog.runtime.disk.FileTimes;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.runtime.disk.FileTimes;
 import io.epochlog.server.os.Linux;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,9 +21,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 

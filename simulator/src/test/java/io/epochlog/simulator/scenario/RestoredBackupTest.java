@@ -156,6 +156,32 @@ final class RestoredBackupTest {
                 .isZero();
     }
 
+    /** A recursive chown changes the inodes as a restore does, possibly on all brokers. */
+    @ParameterizedTest(name = "required={0}")
+    @ValueSource(booleans = {false, true})
+    void slowCheckOfChangedSegmentsDelaysOnlyAReplicaThatWritesDoNotNeed(boolean required) throws IOException {
+        startCluster(16 * 1024);
+        commitBatches(400);
+        scenario.getNode(B).kill();
+        if (required) {
+            scenario.getNode(C).kill();
+        }
+        for (String path : disk.listFiles("")) {
+            disk.setModificationTimeMs(path, disk.getFileTimes(path).modificationTimeMs());
+        }
+
+        scenario.cluster.startNode(B);
+        for (int step = 0; step < 10; step++) {
+            long readCount = disk.getAccessCounts().getReadCount();
+            scenario.waitUntil(() -> disk.getAccessCounts().getReadCount() > readCount);
+            scenario.getNode(B).stallLoops("segment-reader", 300);
+            scenario.runForMs(299);
+        }
+
+        assertThat(disk.listFiles("wal/unverified-")).isNotEmpty();
+        assertThat(isRestoredBrokerInSync()).isEqualTo(required);
+    }
+
     @ParameterizedTest(name = "intoEmptyDirectory={0}")
     @ValueSource(booleans = {false, true})
     void crashBetweenTheCheckAndTheRepairRepeatsTheCheck(boolean intoEmptyDirectory) throws IOException {
