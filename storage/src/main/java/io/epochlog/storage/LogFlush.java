@@ -190,7 +190,8 @@ final class LogFlush {
     private void dropSegments(ProducerSnapshot producers) {
         ProducerSnapshot snapshot = producers.droppedTimestamps() != null
                 ? producers
-                : producers.withDroppedTimestamps(log.computeTimestampsBelow(producers.offset()));
+                : producers.withDroppedTimestamps(
+                        log.computeTimestampsBelow(producers.offset(), openStoredProducers()::findTimestampBound));
         int droppedCount =
                 log.segments().size() - log.listSegmentsFrom(snapshot.offset()).size();
         List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);

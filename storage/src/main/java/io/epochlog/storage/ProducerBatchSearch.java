@@ -79,7 +79,13 @@ final class ProducerBatchSearch {
         this.cache = cache;
         this.reads = reads;
         this.batch = batch;
-        this.callback = callback;
+        long startOffset = log.getStoredLog().start().offset();
+        // A batch that is dropped between two reads is neither compared nor covered by the evidence for deleted ones.
+        this.callback = match -> callback.accept(
+                match instanceof BatchMatch.Conflict
+                                && log.getStoredLog().start().offset() != startOffset
+                        ? new BatchMatch.Unreadable()
+                        : match);
         partitionId = log.getPartitionId();
         producerId = BatchHeader.getProducerId(batch, 0);
         listedOffset = log.getLogEndOffset();

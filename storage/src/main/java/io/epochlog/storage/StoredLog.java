@@ -6,6 +6,7 @@ import io.epochlog.storage.segment.SegmentList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +60,17 @@ public record StoredLog(
     /** Returns the bounds that apply once the segments that start below {@code offset} are dropped, or null if unknown. */
     @Nullable
     DroppedTimestamps computeTimestampsBelow(long offset) {
+        return computeTimestampsBelow(offset, Segment::maxTimestampMs);
+    }
+
+    @Nullable
+    DroppedTimestamps computeTimestampsBelow(long offset, ToLongFunction<Segment> timestampBound) {
         DroppedTimestamps timestamps = startProducers.droppedTimestamps() != null
                 ? startProducers.droppedTimestamps()
                 : deriveDroppedTimestamps();
         long maxTimestampMs = segments.stream()
                 .takeWhile(segment -> segment.baseOffset() < offset)
-                .mapToLong(Segment::maxTimestampMs)
+                .mapToLong(timestampBound)
                 .reduce(Long.MIN_VALUE, Math::max);
         // A missing segment has no bound.
         return timestamps == null || maxTimestampMs == Long.MAX_VALUE ? null : timestamps.addTimestamp(maxTimestampMs);

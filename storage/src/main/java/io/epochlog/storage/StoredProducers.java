@@ -4,6 +4,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.segment.IndexPage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +92,45 @@ record StoredProducers(
         return reader.getIndexReader().listChunks(partitionId, segment, page, 0, endOffset).stream()
                 .mapToLong(SegmentIndex.Entry::maxTimestampMs)
                 .reduce(maxTimestampMs, Math::max);
+    }
+
+    /** Returns an upper bound of the segment's timestamps, if possible without the batches that a truncation removed. */
+    long findTimestampBound(Segment segment) {
+        if (!segment.truncated()) {
+            return segment.maxTimestampMs();
+        }
+        long maxTimestampMs = Long.MIN_VALUE;
+        try {
+            IndexReader index = reader.getIndexReader();
+            for (IndexPage page : index.listPages(partitionId, segment, 0, Long.MAX_VALUE)) {
+                for (SegmentIndex.Entry chunk : index.listChunks(partitionId, segment, page, 0, Long.MAX_VALUE)) {
+                    maxTimestampMs = Math.max(
+                            maxTimestampMs,
+                            chunk.endOffset() <= segment.endOffset()
+                                    ? chunk.maxTimestampMs()
+                                    : readMaxTimestampMs(
+                                            Math.max(chunk.baseOffset(), segment.baseOffset()), segment.endOffset()));
+                }
+            }
+        } catch (DamagedDataException e) {
+            LOG.debug("Using the timestamp bound of a whole file of partition={}: {}", partitionId, e.getMessage());
+            return segment.maxTimestampMs();
+        }
+        return maxTimestampMs;
+    }
+
+    private long readMaxTimestampMs(long startOffset, long endOffset) throws DamagedDataException {
+        long maxTimestampMs = Long.MIN_VALUE;
+        for (long offset = startOffset; offset < endOffset; ) {
+            ByteBuffer batches = reader.readBatches(partitionId, log, offset, endOffset, Integer.MAX_VALUE);
+            for (int position = batches.position();
+                    position < batches.limit();
+                    position += BatchHeader.getBatchSize(batches, position)) {
+                maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getMaxTimestampMs(batches, position));
+            }
+            offset = BatchHeader.findEndOffset(batches);
+        }
+        return maxTimestampMs;
     }
 
     /**

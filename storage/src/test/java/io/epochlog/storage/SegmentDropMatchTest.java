@@ -1,0 +1,109 @@
+package io.epochlog.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.LogPosition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Dropping a segment must not fail a batch for which the log had the proof. */
+class SegmentDropMatchTest {
+    private static final BatchMatch ABSENT = new BatchMatch.Absent(false);
+
+    /** The producer's last ten batches prove that it has had the answers to the others. */
+    @Test
+    void segmentsDroppedDuringSearchCauseNoConflict() {
+        StoreFixture fixture = startStore(1);
+        for (int sequence = 0; sequence < 60; sequence++) {
+            appendBatch(fixture, createBatch(0, sequence, 100, "a".repeat(400) + sequence));
+        }
+        fixture.getLog().advanceHighWatermark(60);
+        fixture.evictCache();
+        ByteBuffer batch = createBatch(1, 0, 100, "new");
+        List<BatchMatch> matches = new ArrayList<>();
+
+        fixture.disk.getAccessCounts().resetCounts();
+        fixture.getLog().matchBatch(batch, 0, matches::add);
+        fixture.waitUntil(() -> fixture.disk.getAccessCounts().getReadCount() >= 20);
+        fixture.node.stallLoops("segment-reader-", 500);
+        fixture.getLog().advanceLogStart(45);
+        fixture.forceCheckpoint();
+        fixture.waitUntil(() -> !matches.isEmpty());
+
+        assertThat(matches).containsExactly(new BatchMatch.Unreadable());
+        assertThat(matchBatch(fixture, batch)).isEqualTo(ABSENT);
+    }
+
+    @ParameterizedTest(name = "valueBytes={0}")
+    @ValueSource(ints = {1, 5_000})
+    void timestampBoundExcludesTruncatedBatches(int valueBytes) {
+        StoreFixture fixture = startStore(1);
+        String value = "a".repeat(valueBytes);
+        appendBatch(fixture, createBatch(0, 0, 100, value));
+        appendBatch(fixture, createBatch(0, 1, 200, value));
+        appendBatch(fixture, createBatch(0, 2, 300, value));
+        fixture.forceCheckpoint();
+        fixture.awaitCompletion(done -> fixture.getLog().truncate(new LogPosition(0, 2), false, done));
+        fixture.awaitDurable();
+        expireRecords(fixture);
+        fixture.evictCache();
+
+        fixture.waitUntil(() -> fixture.listFiles(".segment").isEmpty());
+        assertThat(matchBatch(fixture, createBatch(1, 0, 200, value))).isEqualTo(new BatchMatch.Conflict(false));
+        assertThat(matchBatch(fixture, createBatch(1, 0, 300, value))).isEqualTo(ABSENT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a replica computes digests only from its own copy", withExceptions = AssertionError.class)
+    void retryOfBatchThatExpiredWhileDamagedGetsItsOffset() {
+        StoreFixture fixture = startStore(1);
+        appendBatch(fixture, createBatch(0, 0, 100, "a"));
+        fixture.evictCache();
+        fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 8 * BatchHeader.SIZE_BYTES);
+        expireRecords(fixture);
+        fixture.forceCheckpoint();
+
+        assertThat(matchBatch(fixture, createBatch(0, 0, 100, "a"))).isEqualTo(new BatchMatch.Stored(0, 1));
+    }
+
+    private static StoreFixture startStore(long seed) {
+        StoreFixture fixture = StoreFixture.startStore(seed);
+        fixture.getLog().startEpoch(0);
+        return fixture;
+    }
+
+    private static void expireRecords(StoreFixture fixture) {
+        fixture.getLog().advanceHighWatermark(fixture.getLog().getLogEndOffset());
+        fixture.getLog().advanceLogStart(fixture.getLog().getLogEndOffset());
+    }
+
+    private static void appendBatch(StoreFixture fixture, ByteBuffer batch) {
+        BatchHeader.assignPosition(batch, 0, fixture.getLog().getLogEndOffset(), 0);
+        fixture.getLog().append(batch, TestBatches.APPEND_TIME_MS);
+        fixture.awaitDurable();
+    }
+
+    private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
+        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, callback));
+    }
+
+    private static ByteBuffer createBatch(int producerEpoch, int sequence, long timestampMs, String value) {
+        return MemoryRecords.withIdempotentRecords(
+                        Compression.NONE,
+                        1,
+                        (short) producerEpoch,
+                        sequence,
+                        new SimpleRecord(timestampMs, value.getBytes(UTF_8)))
+                .buffer()
+                .slice();
+    }
+}
