@@ -90,6 +90,9 @@ class NodeConfigTest {
             advertised.host=0.0.0.0                        | advertised.host is a wildcard
             rack=$RACK                                     | variables and ~ are not expanded
             rack=a # first row                             | a comment needs a line of its own
+            rack=a \\u003B first row                       | a comment needs a line of its own
+            rack=a ! first row                             | a comment needs a line of its own
+            rack=a // first row                            | a comment needs a line of its own
             node.id=2                                      | node.id is set more than once
             allow.unauthenticated=yes                      | expected true or false
             listen.host=0.0.0.0                            | set allow.unauthenticated=true
