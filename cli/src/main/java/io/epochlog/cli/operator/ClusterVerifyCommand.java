@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
             "0:identical",
             "1:unreachable",
             "2:invalid arguments",
-            "3:incomplete: no difference, but a replica could not be read",
+            "3:incomplete: no difference, but a replica could not be read or lacks committed records",
             "4:different"
         })
 public final class ClusterVerifyCommand implements Callable<Integer> {
@@ -120,7 +120,7 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
                                 cluster,
                                 new PartitionId(topic.id(), index),
                                 gaps.apply(index),
-                                topic.partitions().get(index).replicas(),
+                                topic.partitions().get(index),
                                 entry.getValue())
                         .compareReplicas();
                 partitionCount++;

@@ -5,6 +5,7 @@ import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,17 +51,25 @@ final class PartitionVerifier {
             ClusterView cluster,
             PartitionId partitionId,
             OffsetGaps gaps,
-            List<Integer> assignedBrokerIds,
+            PartitionState state,
             Map<Integer, ReplicaState> replicas) {
         this.cluster = cluster;
         this.gaps = gaps;
         this.partitionId = partitionId;
-        for (int brokerId : assignedBrokerIds) {
+        long committedOffset = replicas.values().stream()
+                .mapToLong(ReplicaState::highWatermark)
+                .reduce(0, Math::max);
+        for (int brokerId : state.replicas()) {
             ReplicaState replica = replicas.get(brokerId);
             if (replica == null) {
                 skipReplica(brokerId, "holds no replica");
             } else {
                 rangesByBrokerId.put(brokerId, new OffsetRange(replica.logStartOffset(), replica.highWatermark()));
+                // An ISR member can seem behind only because it was described first.
+                if (replica.logEndOffset() < committedOffset
+                        && state.isr().stream().noneMatch(member -> member.brokerId() == brokerId)) {
+                    skippedReplicas.add("broker " + brokerId + " is not in sync, and lacks committed records");
+                }
             }
         }
     }

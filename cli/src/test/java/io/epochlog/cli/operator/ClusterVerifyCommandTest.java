@@ -77,6 +77,23 @@ class ClusterVerifyCommandTest {
         assertThat(verifyCluster().skippedReplicas()).containsOnlyKeys("broker 2 cannot read committed offsets from 0");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2_997})
+    void reportsOutOfSyncReplicaThatLacksCommittedRecordsAsIncomplete(long endOffset) {
+        cluster.logs.get(3).highWatermark = endOffset;
+        cluster.logs.get(3).endOffset = endOffset;
+        Report report = verifyCluster();
+        assertThat(report.status()).isEqualTo(Status.INCOMPLETE);
+        assertThat(report.skippedReplicas()).containsOnlyKeys("broker 3 is not in sync, and lacks committed records");
+    }
+
+    @Test
+    void acceptsIsrMemberThatWasDescribedBeforeLaterCommits() {
+        cluster.logs.get(2).highWatermark = 2_700;
+        cluster.logs.get(2).endOffset = 2_700;
+        assertThat(verifyCluster().status()).isEqualTo(Status.IDENTICAL);
+    }
+
     @Test
     void continuesWhenBootstrapBrokerFails() {
         ClusterView view = cluster.connectView();

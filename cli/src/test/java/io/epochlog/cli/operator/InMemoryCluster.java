@@ -40,6 +40,7 @@ final class InMemoryCluster implements OperatorTransport {
         List<EpochEntry> history = List.of(new EpochEntry(1, 0));
         long startOffset;
         long highWatermark = 3_000;
+        long endOffset = 3_000;
     }
 
     InMemoryCluster() {
@@ -89,8 +90,8 @@ final class InMemoryCluster implements OperatorTransport {
                         log.history,
                         log.startOffset,
                         log.highWatermark,
-                        3_000,
-                        new LogPosition(log.history.getLast().epoch(), 3_000),
+                        log.endOffset,
+                        new LogPosition(log.history.getLast().epoch(), log.endOffset),
                         42)));
             case OperatorRequest.DescribeControllers _ ->
                 new OperatorResponse.Controllers(100, List.of(100), List.of(), diskFullBrokerIds);
