@@ -83,7 +83,21 @@ final class BatchDigestReader {
             setDigest(entry, readBatch(offset));
         } catch (DamagedDataException e) {
             // Damage to an expired batch must not stop retention.
-            LOG.debug("No digest for offset={} of partition={}: {}", offset, partitionId, e.getMessage());
+            LOG.debug("Salvaging offset={} of partition={} for its digest: {}", offset, partitionId, e.getMessage());
+            addSalvagedDigest(entry, offset);
+        }
+    }
+
+    /** The damage of a chunk is usually in another batch. */
+    private void addSalvagedDigest(ProducerEntry entry, long offset) {
+        ProducerBatch listed = entry.listBatches().stream().filter(batch -> batch.baseOffset() == offset).findFirst().orElseThrow();
+        SegmentSalvage salvage = new SegmentSalvage(reader, partitionId, log, new OffsetRange(offset, listed.getEndOffset()));
+        for (BatchCopy copy : salvage.readBatches().copy().batches()) {
+            if (copy.evidence() != BatchCopy.Evidence.CORRECTED
+                    && BatchHeader.getProducerId(copy.bytes(), 0) == entry.getProducerId()
+                    && listed.equals(ProducerBatch.readFrom(copy.bytes()))) {
+                setDigest(entry, copy.bytes());
+            }
         }
     }
 
