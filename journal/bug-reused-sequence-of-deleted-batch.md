@@ -22,8 +22,8 @@ without a digest now fails. A client that reuses such a batch's sequence is stil
 (`appendsNewRecordsUnderSequenceOfDeletedBatchWithoutDigest`, expected to fail).
 
 **Open.** KafkaJS is refused while each batch is partly equal to the failed one, since that can also be a retry
-(`appendsPartlyEqualBatchUnderReusedSequence`, expected to fail). Equal records under a reused sequence are still taken for a retry (L10). KafkaJS's retry sends the same bytes, so no
-answer is right for both (`appendsEqualRecordsUnderReusedSequence`, expected to fail).
+(`appendsPartlyEqualBatchUnderReusedSequence`, expected to fail). Equal records under a reused sequence have
+[their own file](bug-equal-records-under-reused-sequence.md).
 
 A first simulated producer also gave up batches that were still in flight, and reused their sequence on the same connection. One seed then
 appended an abandoned batch out of order. That was not analyzed; it looks like [the later find](bug-delayed-batch-from-left-connection.md),

@@ -8,4 +8,9 @@ public interface AppendCallback {
     default int getRequestTimeoutMs() {
         return 0;
     }
+
+    /** Returns whether there is evidence that the batch has the timestamps of its original, if it is a retry. */
+    default boolean keepsTimestamps() {
+        return false;
+    }
 }

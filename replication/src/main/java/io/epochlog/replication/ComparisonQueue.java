@@ -61,15 +61,16 @@ final class ComparisonQueue {
         long producerId = batch.getProducerId();
         List<WaitingBatch> batches = new ArrayList<>(List.of(batch));
         batchesByProducerId.put(producerId, batches);
-        log.matchBatch(copy, batch.callback().getRequestTimeoutMs(), match -> {
-            memory.releaseComparison(copy.limit());
-            batchesByProducerId.remove(producerId);
-            // After a timeout, the result serves the client's next retry.
-            if (!batches.isEmpty() && batches.getFirst().bytes().equals(copy)) {
-                batches.set(0, batches.getFirst().withMatch(match));
-            }
-            onCompletion.accept(batches);
-        });
+        log.matchBatch(
+                copy, batch.callback().getRequestTimeoutMs(), batch.callback().keepsTimestamps(), match -> {
+                    memory.releaseComparison(copy.limit());
+                    batchesByProducerId.remove(producerId);
+                    // After a timeout, the result serves the client's next retry.
+                    if (!batches.isEmpty() && batches.getFirst().bytes().equals(copy)) {
+                        batches.set(0, batches.getFirst().withMatch(match));
+                    }
+                    onCompletion.accept(batches);
+                });
         return null;
     }
 

@@ -90,8 +90,12 @@ final class BatchDigestReader {
 
     /** The damage of a chunk is usually in another batch. */
     private void addSalvagedDigest(ProducerEntry entry, long offset) {
-        ProducerBatch listed = entry.listBatches().stream().filter(batch -> batch.baseOffset() == offset).findFirst().orElseThrow();
-        SegmentSalvage salvage = new SegmentSalvage(reader, partitionId, log, new OffsetRange(offset, listed.getEndOffset()));
+        ProducerBatch listed = entry.listBatches().stream()
+                .filter(batch -> batch.baseOffset() == offset)
+                .findFirst()
+                .orElseThrow();
+        SegmentSalvage salvage =
+                new SegmentSalvage(reader, partitionId, log, new OffsetRange(offset, listed.getEndOffset()));
         for (BatchCopy copy : salvage.readBatches().copy().batches()) {
             if (copy.evidence() != BatchCopy.Evidence.CORRECTED
                     && BatchHeader.getProducerId(copy.bytes(), 0) == entry.getProducerId()

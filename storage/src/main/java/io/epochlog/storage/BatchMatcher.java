@@ -33,6 +33,10 @@ final class BatchMatcher {
     private final ProducerBatch received;
     private final ProducerBatch latest;
     private final long minTimestampMs;
+
+    /** Whether the client is known to retry with unchanged timestamps, so that other ones prove a reused sequence. */
+    private final boolean keepsTimestamps;
+
     private final BitSet equalRecords = new BitSet();
     private @Nullable ProducerBatch previous;
     private @Nullable ProducerBatch oldestInEpoch;
@@ -72,7 +76,8 @@ final class BatchMatcher {
     private boolean originalPassed;
 
     /** {@code latest} is the producer's last batch in the log, and {@code minTimestampMs} the lowest in {@code batch}. */
-    BatchMatcher(ByteBuffer batch, long minTimestampMs, ProducerBatch latest) {
+    BatchMatcher(ByteBuffer batch, long minTimestampMs, boolean keepsTimestamps, ProducerBatch latest) {
+        this.keepsTimestamps = keepsTimestamps;
         this.minTimestampMs = minTimestampMs;
         this.batch = batch;
         this.latest = latest;
@@ -146,6 +151,10 @@ final class BatchMatcher {
         if (lowerEpochBatchCount > 0) {
             ambiguous |=
                     !previousSuperseded && stored.baseOffset() >= answeredOffset && maxTimestampMs >= minTimestampMs;
+            return;
+        }
+        if (keepsTimestamps && maxTimestampMs < minTimestampMs) {
+            sequenceReused = true;
             return;
         }
         int firstIndex = received.getIndex(stored.firstSequence());
@@ -253,9 +262,10 @@ final class BatchMatcher {
     private void compareInSameEpoch(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
         int indexShift = stored.getIndex(received.firstSequence());
         RecordComparison comparison = compareRecords(storedBatch, indexShift);
-        BitSet matches = received.epoch() == 0 ? comparison.sameContent() : comparison.identical();
-        sequenceReused |= comparison.sameContent().cardinality() < stored.countSharedSequences(received);
-        if (!matches.equals(comparison.sameContent())) {
+        BitSet possibleRetries = keepsTimestamps ? comparison.identical() : comparison.sameContent();
+        BitSet matches = received.epoch() == 0 ? possibleRetries : comparison.identical();
+        sequenceReused |= possibleRetries.cardinality() < stored.countSharedSequences(received);
+        if (!matches.equals(possibleRetries)) {
             otherTimestampOffset = Math.max(otherTimestampOffset, stored.baseOffset());
         }
         mayKeepTimestamps |= !comparison.identical().isEmpty();

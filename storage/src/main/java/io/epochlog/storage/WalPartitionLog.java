@@ -102,7 +102,8 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void matchBatch(ByteBuffer batch, int requestTimeoutMs, Consumer<BatchMatch> callback) {
+    public void matchBatch(
+            ByteBuffer batch, int requestTimeoutMs, boolean keepsTimestamps, Consumer<BatchMatch> callback) {
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
         } else {
@@ -112,6 +113,7 @@ final class WalPartitionLog implements PartitionLog {
                             this::readFiles,
                             log.getStoredLog().findProducerLoss(context.loop()),
                             requestTimeoutMs,
+                            keepsTimestamps,
                             batch,
                             callback)
                     .continueSearch();

@@ -190,6 +190,18 @@ class DeletedBatchMatchTest {
     }
 
     @Test
+    void intactBatchOfADamagedChunkGetsItsDigest() throws IOException {
+        commitBatch(createBatch(1, 0, TIMESTAMP_MS, "b"));
+        replicas.evictCaches();
+        first.disk.flipBit(
+                first.listFiles(".segment").getFirst(), 8L * (SegmentChunks.HEADER_BYTES + BatchHeader.SIZE_BYTES));
+        deleteRecords();
+
+        assertThat(matchBatch(first, createBatch(1, 0, TIMESTAMP_MS, "b"))).isEqualTo(new BatchMatch.Stored(1, 2));
+        assertThat(matchBatch(first, createBatch(1, 0, TIMESTAMP_MS, "c"))).isEqualTo(REUSED);
+    }
+
+    @Test
     void reusedSequencesOfManyProducersAreRecognized() {
         for (int producerId = 1; producerId <= PRODUCER_COUNT; producerId++) {
             commitBatch(createBatch(producerId, 0, TIMESTAMP_MS, "a"));
@@ -250,7 +262,7 @@ class DeletedBatchMatchTest {
     }
 
     private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
-        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, callback));
+        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, false, callback));
     }
 
     private static ByteBuffer createBatch(long producerId, int producerEpoch, long timestampMs, String value) {

@@ -11,6 +11,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.session.RetryTimestamps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendCallback;
@@ -151,6 +152,7 @@ final class ProduceOperation implements ResponseFrame {
         private short producerEpoch;
         private int firstSequence;
         private long connectionId;
+        private RetryTimestamps.@Nullable ReceivedBatch trackedBatch;
 
         void resetResult(TopicKey key, int index) {
             topicKey = key;
@@ -197,7 +199,25 @@ final class ProduceOperation implements ResponseFrame {
             topic = entry.topic();
             leader = servingLeader;
             openPartCount++;
+            trackBatch(entry.topic(), batch);
             servingLeader.appendInPlace(batch, connectionId, this);
+        }
+
+        private void trackBatch(Topic targetTopic, ByteBuffer batch) {
+            trackedBatch = null;
+            if (producerEpoch == 0 && RetryTimestamps.isTracked(getExchange())) {
+                trackedBatch = new RetryTimestamps.ReceivedBatch(
+                        new PartitionId(targetTopic.id(), partitionIndex),
+                        producerId,
+                        firstSequence,
+                        BatchHeader.getChecksum(batch.slice()));
+                getExchange().getSession().getRetryTimestamps().addBatch(trackedBatch);
+            }
+        }
+
+        @Override
+        public boolean keepsTimestamps() {
+            return getExchange().getSession().getRetryTimestamps().keepsTimestamps(trackedBatch);
         }
 
         @Override
@@ -247,6 +267,9 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         private void handleFailure(AppendResult.Status status, Topic appendedTopic) {
+            if (trackedBatch != null) {
+                getExchange().getSession().getRetryTimestamps().removeFailedBatch(trackedBatch);
+            }
             ApiError error = Objects.requireNonNull(ProduceErrors.convertStatus(status));
             String limitViolation =
                     ProduceErrors.describeLimitViolation(status, appendedTopic, sizeBytes, maxTimestampMs);

@@ -56,6 +56,7 @@ public final class Session implements ClientSession {
     private @Nullable Timer admissionTimer;
     private @Nullable String clientId;
     private long connectionId;
+    private final RetryTimestamps retryTimestamps = new RetryTimestamps();
     private long unansweredBytes;
     private long unsentBytes;
 
@@ -208,7 +209,12 @@ public final class Session implements ClientSession {
         return librdkafkaClient;
     }
 
+    public RetryTimestamps getRetryTimestamps() {
+        return retryTimestamps;
+    }
+
     public void setClientSoftwareName(String name) {
+        retryTimestamps.setSoftwareName(name);
         librdkafkaClient = name.contains("rdkafka") || name.startsWith("confluent-kafka");
         javaClient = name.equals("apache-kafka-java");
     }
@@ -290,6 +296,7 @@ public final class Session implements ClientSession {
         if (!registered) {
             registered = true;
             clientId = exchange.getClientId();
+            retryTimestamps.setClientId(clientId);
             registry.addSession(this);
         }
         recordArrival(exchange);

@@ -10,6 +10,8 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.storage.PartitionLog;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -51,6 +53,18 @@ abstract class ProducerSequenceFixture {
 
     void sendBatch(int epoch, int firstSequence, String values) {
         client.sendRequest(Requests.createProduce(topic, 0, createBatch(epoch, firstSequence, values)));
+    }
+
+    /** KafkaJS supports no later version of Produce. */
+    void sendKafkaJsBatch(int firstSequence, String values) {
+        client.sendRequest(Requests.createProduce(topic, 0, createBatch(0, firstSequence, values)), 7);
+    }
+
+    void reconnectAsSoftware(String softwareName) {
+        reconnectClient();
+        client.sendRequest(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"));
+        client.receiveResponse(ApiVersionsResponseData.class);
     }
 
     /** Returns the offset, or the name of the error. */

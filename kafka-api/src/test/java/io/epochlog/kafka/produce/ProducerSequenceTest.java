@@ -15,6 +15,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -129,13 +130,62 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         assertThat(readValues()).isEqualTo("abcde");
     }
 
-    /** Some clients give concurrent batches one sequence. With equal records, that looks like KafkaJS's retry after a timeout. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void appendsEqualRecordsUnderReusedSequence() {
+    /** The client {@code @platformatic/kafka} gives concurrent batches one sequence. */
+    @ParameterizedTest(name = "firstAnswered={0}")
+    @ValueSource(booleans = {false, true})
+    void appendsEqualRecordsUnderReusedSequence(boolean firstAnswered) {
         sendBatch(0, 0, "a");
+        cluster.simulation.runForMs(firstAnswered ? 1_000 : 0);
         timestampMs++;
         sendBatch(0, 0, "a");
+        assertThat(receiveResult()).isEqualTo("0");
+        assertThat(receiveResult()).isEqualTo(RETRY);
+        assertResults(0, 0, "a", "1", "1");
+        timestampMs--;
+        assertResult(0, 0, "a", "0");
+        assertThat(readValues()).isEqualTo("aa");
+    }
+
+    @ParameterizedTest(name = "softwareName={0} deleted={1}")
+    @CsvSource({"kafka-python, false", "kafka-python, true", "platformatic-kafka, false"})
+    void appendsEqualRecordsWithOtherTimestampsOfClientThatKeepsThem(String softwareName, boolean deleted) {
+        raiseFeatureVersion(FeatureVersion.V3);
+        assertResult(0, 0, "a", "0");
+        if (deleted) {
+            deleteAllRecords();
+        }
+        reconnectAsSoftware(softwareName);
+        assertResult(0, 0, "a", "0");
+        timestampMs = getWallClockMs() + 1;
+        String offset = "" + getLog().getLogEndOffset();
+        assertResults(0, 0, "a", RETRY, offset, offset);
+        assertThat(readValues()).isEqualTo(deleted ? "a" : "aa");
+    }
+
+    /** sarama sets new timestamps after a connection error, and can return to a connection on which the batch has failed. */
+    @Test
+    void acknowledgesRetryWithNewTimestampsAfterAnErrorOnTheSameConnection() {
+        cluster.simulation.getNode(3).pause();
+        sendBatch(0, 0, "a");
+        cluster.simulation.runForMs(50);
+        cluster.simulation.getNode(3).kill();
+        assertThat(receiveResult()).isEqualTo(UNDECIDED);
+        cluster.simulation.runForMs(3_000);
+        timestampMs++;
+        assertResult(0, 0, "a", "0");
+        reconnectClient();
+        timestampMs++;
+        assertResults(0, 0, "a", "0", "0");
+    }
+
+    /** After a timeout, KafkaJS sends exactly these requests both as a retry and for a new, equal record. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void appendsEqualRecordsUnderSequenceThatKafkaJsReuses() {
+        sendKafkaJsBatch(0, "a");
+        timestampMs++;
+        sendKafkaJsBatch(0, "a");
+        sendKafkaJsBatch(0, "a");
         cluster.simulation.runForMs(1_000);
         assertThat(readValues()).isEqualTo("aa");
     }
@@ -206,9 +256,11 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
 
     @Test
     void acknowledgesKafkaJsRetryWithNewTimestamps() {
-        assertResult(0, 0, "ab", "0");
-        timestampMs += 300;
-        assertResult(0, 0, "ab", "0");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            sendKafkaJsBatch(0, "ab");
+            assertThat(receiveResult()).isEqualTo("0");
+            timestampMs += 300;
+        }
     }
 
     @Test

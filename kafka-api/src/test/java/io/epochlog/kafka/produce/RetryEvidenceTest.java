@@ -125,7 +125,8 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     @ValueSource(booleans = {false, true})
     void appendsRemainderOfRetryWithNewTimestamps(boolean deleted) {
         raiseFeatureVersion(FeatureVersion.V3);
-        assertResult(0, 0, "ab", "0");
+        sendKafkaJsBatch(0, "ab");
+        assertThat(receiveResult()).isEqualTo("0");
         appendOtherRecords(1);
         if (deleted) {
             deleteAllRecords();
@@ -133,7 +134,8 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         timestampMs++;
         assertResults(0, 0, "abc", RETRY, "-1");
         timestampMs++;
-        assertResult(0, 0, "abc", "-1");
+        sendKafkaJsBatch(0, "abc");
+        assertThat(receiveResult()).isEqualTo("-1");
         assertThat(readValues()).isEqualTo(deleted ? "c" : "abc");
     }
 
@@ -150,12 +152,31 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void appendsPartlyEqualBatchUnderReusedSequence() {
-        sendBatch(0, 0, "ab");
+        sendKafkaJsBatch(0, "ab");
         timestampMs++;
-        sendBatch(0, 0, "ax");
-        sendBatch(0, 0, "ax");
+        sendKafkaJsBatch(0, "ax");
+        sendKafkaJsBatch(0, "ax");
         cluster.simulation.runForMs(1_000);
         assertThat(readValues()).isEqualTo("abax");
+    }
+
+    @Test
+    void appendsPartlyEqualBatchOfClientThatKeepsTimestamps() {
+        assertResult(0, 0, "ab", "0");
+        reconnectAsSoftware("kafka-python");
+        timestampMs++;
+        assertResults(0, 0, "ax", RETRY, "2");
+    }
+
+    @Test
+    void appendsNewerRecordsOfClientThatKeepsTimestampsWithoutDigest() {
+        raiseFeatureVersion(FeatureVersion.V2);
+        assertResult(0, 0, "a", "0");
+        deleteAllRecords();
+        reconnectAsSoftware("kafka-python");
+        assertResult(0, 0, "a", FAIL);
+        timestampMs = getWallClockMs() + 1;
+        assertResults(0, 0, "x", RETRY, "" + getLog().getLogEndOffset());
     }
 
     @Test
@@ -204,8 +225,10 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         deleteAllRecords();
         deleteAllRecords();
         timestampMs++;
+        reconnectClient();
         assertResult(0, 6, "ab", "6");
         assertResult(0, 14, "ab", "14");
+        reconnectClient();
         assertResult(0, 14, "ax", FAIL);
         assertResult(0, 14, "a", FAIL);
         assertResult(0, 15, "b", FAIL);

@@ -1,0 +1,34 @@
+# Equal records under a reused sequence were acknowledged and dropped (L10)
+
+**Found by** independent testers (models).
+
+**Cause.** In producer epoch 0 the comparison ignored timestamps for every client, because KafkaJS sets new ones for each retry.
+
+| Client, from its source | Reuses a sequence | Timestamps of a retry | Retries on a connection that sent no error | Produce |
+|---|---|---|---|---|
+| KafkaJS 2.2 | after a failed `send()` | new | after a timeout, or another partition's error | up to 7 |
+| kafka-python 2.3 | after a failed batch | kept | no | up to 8 |
+| @platformatic/kafka 1.35 | for concurrent sends, and after a failure | kept | no | up to 11 |
+| sarama | before 1.62.0, above epoch 0 | new if it rebuilds the batch | no | up to 11 |
+
+**Fix.** `RetryTimestamps` collects the two kinds of evidence in `docs/producers.md`, and `BatchMatcher` then compares timestamps.
+For those clients that also ends the refusals of a partly equal batch, and of a newer one under a deleted batch without a digest.
+
+| Rejected evidence | Why |
+|---|---|
+| Other timestamps alone, or the Produce version alone | It duplicates the retries of KafkaJS, or of sarama |
+| A first copy that is answered or in flight on the same connection, at any version | KafkaJS keeps the connection after its timeout, and discards the late response. A delay in the network lets both copies arrive in either state, and its timeout is not in the request. |
+| A retriable error, to see whether the repeat keeps its timestamps | sarama keeps them after an error response, but not after a connection error |
+| A flag in the producer ID | InitProducerId need not use the connection that named the client, and the ID has no unused bit |
+
+**No fix is possible** for the rest. In one execution, KafkaJS sends record r under sequence s, times out, and retries it with a new
+timestamp. In the other it has no retries left, the application sends an equal record, and the client gives it sequence s and the same new
+timestamp. The broker receives the same bytes on the same connection at the same times; it must store one record in the first and two in
+the second. With equal timestamps, the new batch of any client is byte for byte its retry. An unnamed kafka-python on a new connection
+sends what an unnamed sarama sends as a retry. Failing all these batches would fail every KafkaJS retry after a lost response.
+
+**Tests.** `ProducerSequenceTest.appendsEqualRecordsUnderReusedSequence` and `appendsEqualRecordsWithOtherTimestampsOfClientThatKeepsThem`
+fail without the fix. `appendsEqualRecordsUnderSequenceThatKafkaJsReuses` is the expected failure.
+
+**Cost.** One small allocation per batch, and up to 64 entries per connection, for clients other than Java and librdkafka from Produce
+version 9. An unknown client of that version that retried with new timestamps on a connection without an error would be duplicated.
