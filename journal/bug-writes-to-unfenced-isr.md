@@ -14,6 +14,11 @@ its name.
 **Cost.** If all members' hosts are silent, the operator must first declare one lost. The controller keeps probing failed brokers. One
 record of feature version 3.
 
-**Attempts and remainder.** A refused connection counts as an ended process, which a rejecting firewall can imitate;
-`refusesDeletionIfFirewallRejectsConnectionsToRunningMember` is expected to fail. Without that evidence every documented forced election
-would need `broker declare-lost` first.
+**Attempts and remainder.** The first fix took a refused connection for an ended process. With an nftables `reject` rule, both commands
+therefore still succeeded on real processes. Now the process must also have closed an idle connection with a FIN (`ProcessExitMonitor`;
+`refusesForcedElectionIfFirewallResetsAndRejectsConnections`, `TcpPeerNetworkTest.reportsEndOfStreamAfterFinButNotAfterReset`). That costs one
+connection per controller and broker, and a `broker declare-lost` if the active controller did not see the exit.
+
+A TCP proxy on the peer port that stops sends the same FIN and refusals as the exit of its broker, and the ISR behind it sees the same as after the
+loss of all controllers, in which it must keep serving. `refusesDeletionIfProxyOfRunningMembersHasStopped` is expected to fail. The only fix left is to
+require `broker declare-lost` before every forced election, which breaks the released runbook and Kafka's unclean ElectLeaders.

@@ -71,7 +71,8 @@ final class ActiveController {
             ControllerSettings settings,
             MetadataLog log,
             Supplier<ControllerState> committedState,
-            BrokerReports reports) {
+            BrokerReports reports,
+            ProcessExitMonitor exitMonitor) {
         this.runtime = runtime;
 
         this.log = log;
@@ -96,7 +97,7 @@ final class ActiveController {
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
-        fencing = new WriteFencing(reports, detector);
+        fencing = new WriteFencing(reports, detector, exitMonitor);
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
         slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs);

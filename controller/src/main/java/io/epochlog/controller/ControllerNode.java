@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.epochlog.controller.state.ControllerRecord;
 
 /**
  * One controller: it replays the metadata log, serves metadata to brokers, and runs an {@link ActiveController} while
@@ -44,6 +45,7 @@ public final class ControllerNode {
     private final MetadataLog log;
     private final ReachabilityCheck reachability;
     private final CommitLatencyCheck commitLatency;
+    private final ProcessExitMonitor exitMonitor;
     private ControllerState state = new ControllerState();
     private long appliedIndex;
     /** Exists while this node leads the log, but acts only once {@code guard} allows it. */
@@ -60,6 +62,7 @@ public final class ControllerNode {
         this.settings = settings;
         controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
+        exitMonitor = new ProcessExitMonitor(runtime);
         guard = new DescentGuard(reports, () -> state, runtime.loop()::getMonotonicMs);
         controlService = new ControlService(settings, deltaLog, reports, this::handleReport);
         metadataService = new MetadataService(
@@ -145,6 +148,7 @@ public final class ControllerNode {
 
     private void runTick() {
         controlService.runTick();
+        exitMonitor.connectToProcesses(state);
         if (activeController != null) {
             reachability.runTick(log.getControllerEndpoints());
         }
@@ -218,6 +222,9 @@ public final class ControllerNode {
             MetadataImage previousImage = getImage();
             appliedIndex = index;
             state.replayRecords(index, entry.records());
+            if (entry.records().stream().anyMatch(ControllerRecord.PutEvidence.class::isInstance)) {
+                exitMonitor.connectToProcesses(state);
+            }
             List<MetadataRecord> changes = entry.listImageRecords();
             if (!changes.isEmpty()) {
                 deltaLog.appendDelta(previousImage, getImage(), changes);
@@ -273,7 +280,7 @@ public final class ControllerNode {
             if (controlService.wasRecentlyQueried()) {
                 reachability.startBackoff();
             }
-            activeController = new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports);
+            activeController = new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports, exitMonitor);
             nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
             reviewActivation();
         }

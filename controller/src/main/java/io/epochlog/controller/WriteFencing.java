@@ -28,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class WriteFencing {
     private final BrokerReports reports;
     private final FailureDetector detector;
+    private final ProcessExitMonitor exitMonitor;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    WriteFencing(BrokerReports reports, FailureDetector detector) {
+    WriteFencing(BrokerReports reports, FailureDetector detector, ProcessExitMonitor exitMonitor) {
         this.reports = reports;
         this.detector = detector;
+        this.exitMonitor = exitMonitor;
     }
 
     /** Runs the operation of {@code request}, unless it concerns an ISR that is not fenced and has no live member. */
@@ -144,12 +146,16 @@ final class WriteFencing {
                 .toList();
     }
 
+    /** A refused connection alone shows nothing, because a firewall can reject those to a running process. */
     private boolean hasEnded(ControllerState state, BrokerIncarnation member) {
         BrokerState broker = state.getImage().findBroker(member.brokerId());
         return broker == null
                 || !broker.identity().equals(member)
                 || state.getEvidence(member.brokerId()).declaredLost()
-                || detector.hasEnded(broker);
+                || (detector.hasEnded(broker)
+                        && exitMonitor.hasObservedExit(
+                                member.brokerId(),
+                                state.getEvidence(member.brokerId()).registration().processId()));
     }
 
     private static void requireLiveMembers(MetadataImage image, List<List<BrokerIncarnation>> isrs, String outcome) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
+import java.util.function.BiConsumer;
 
 /** A deletion or forced election does not succeed while the recorded ISR of brokers 1 to 3 can acknowledge writes. */
 class WriteFencingTest {
@@ -70,7 +71,6 @@ class WriteFencingTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void refusesDeletionIfFirewallRejectsConnectionsToRunningMember() {
         cluster.getBroker(8).refusesConnections = true;
         cluster.startBrokers(8, 9);
@@ -80,6 +80,37 @@ class WriteFencingTest {
 
         assertThat(cluster.getError(new ControllerRequest.DeleteTopic(rejectedId.topicId())))
                 .isEqualTo(ControllerError.TIMED_OUT);
+    }
+
+    @Test
+    void refusesForcedElectionIfFirewallResetsAndRejectsConnections() {
+        cluster.killBrokers(3);
+        cluster.waitUntil(() -> cluster.listIsrIds(partitionId).equals(List.of(1, 2)));
+        refuseControllerConnections(cluster.simulation.getNetwork()::resetConnections, 1, 2);
+        cluster.startBrokers(3);
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == -1);
+
+        assertRefused(new ControllerRequest.ForceElection(partitionId, 3), "[1, 2]");
+        assertRefused(deletion, "[1, 2]");
+    }
+
+    /** The controllers receive the same segments as after the exit of these brokers. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void refusesDeletionIfProxyOfRunningMembersHasStopped() {
+        refuseControllerConnections(cluster.simulation.getNetwork()::closeConnections, 1, 2, 3);
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == -1);
+
+        assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.TIMED_OUT);
+    }
+
+    private void refuseControllerConnections(BiConsumer<Integer, Integer> disconnectNodes, int... brokerIds) {
+        for (int brokerId : brokerIds) {
+            for (int controllerId : TestCluster.CONTROLLER_IDS) {
+                cluster.simulation.getNetwork().refuseConnections(brokerId, controllerId);
+                disconnectNodes.accept(brokerId, controllerId);
+            }
+        }
     }
 
     private void isolateBrokers(int... brokerIds) {

@@ -32,6 +32,7 @@ final class SimulatedConnection implements PeerConnection {
     private long transferEndNanos;
     private boolean closed;
     private boolean endOfStreamQueued;
+    private boolean resetQueued;
     private boolean blackholed;
     private boolean deliveryScheduled;
 
@@ -138,7 +139,7 @@ final class SimulatedConnection implements PeerConnection {
     void reset() {
         if (remoteEnd != null && !endOfStreamQueued) {
             dropSuffix();
-            enqueueEndOfStream();
+            enqueueReset();
         }
     }
 
@@ -172,7 +173,12 @@ final class SimulatedConnection implements PeerConnection {
         }
     }
 
-    private void enqueueEndOfStream() {
+    private void enqueueReset() {
+        resetQueued |= !endOfStreamQueued;
+        enqueueEndOfStream();
+    }
+
+    void enqueueEndOfStream() {
         if (!endOfStreamQueued) {
             endOfStreamQueued = true;
             enqueueSegment(null);
@@ -221,12 +227,12 @@ final class SimulatedConnection implements PeerConnection {
         if (!process.isAlive()) {
             // A host that is up answers a segment for an unknown connection with a reset.
             if (process.getNode().isPowered()) {
-                enqueueEndOfStream();
+                enqueueReset();
             } else if (message == null) {
                 network.removeConnection(this);
             }
         } else if (message == null) {
-            process.getStateLoop().execute(() -> notifyClose(CloseReason.CLOSED));
+            process.getStateLoop().execute(this::notifyEndOfStream);
         } else {
             process.getStateLoop().execute(() -> notifyMessage(message));
         }
@@ -250,6 +256,13 @@ final class SimulatedConnection implements PeerConnection {
             notifyClose(CloseReason.CLOSED);
         }
         Arrays.fill(copy, POISON);
+    }
+
+    private void notifyEndOfStream() {
+        if (!closed && !Objects.requireNonNull(remoteEnd).resetQueued) {
+            Objects.requireNonNull(listener).handleEndOfStream();
+        }
+        notifyClose(CloseReason.CLOSED);
     }
 
     private void notifyClose(CloseReason reason) {

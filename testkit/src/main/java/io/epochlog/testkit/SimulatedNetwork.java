@@ -27,6 +27,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<Link> refusedLinks = new HashSet<>();
     private final Map<Link, Double> corruptionRates = new HashMap<>();
     private final Map<Integer, Double> lossRates = new HashMap<>();
     private final Map<Integer, Integer> maxMessageBytes = new HashMap<>();
@@ -76,6 +77,16 @@ public final class SimulatedNetwork {
     /** Closes the connections between two nodes and loses a suffix of the messages in flight. */
     public void resetConnections(int firstId, int secondId) {
         findConnections(firstId, secondId).forEach(SimulatedConnection::reset);
+    }
+
+    /** Ends the connections between two nodes with a FIN in each direction, as a TCP proxy does when it stops. */
+    public void closeConnections(int firstId, int secondId) {
+        findConnections(firstId, secondId).forEach(SimulatedConnection::enqueueEndOfStream);
+    }
+
+    /** Refuses all later connections between two nodes, as a firewall with a reject rule does. */
+    public void refuseConnections(int firstId, int secondId) {
+        refusedLinks.addAll(List.of(new Link(firstId, secondId), new Link(secondId, firstId)));
     }
 
     /** Makes the existing connections between two nodes silent forever. New connections work. */
@@ -184,7 +195,7 @@ public final class SimulatedNetwork {
                 && !isBlocked(sourceId, target.getNodeId())
                 && !isBlocked(target.getNodeId(), sourceId)) {
             SimulatedProcess process = target.findProcessAt(endpoint);
-            if (process == null) {
+            if (process == null || refusedLinks.contains(new Link(sourceId, target.getNodeId()))) {
                 client.failHandshake(CloseReason.REFUSED);
             } else {
                 SimulatedConnection server = new SimulatedConnection(simulation, process, sourceId, service);

@@ -35,6 +35,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import io.netty.buffer.ByteBufUtil;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 @ParameterizedClass
@@ -117,6 +120,28 @@ class TcpPeerNetworkTest {
         assertThat(initiatorEvents.events).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsEndOfStreamAfterFinButNotAfterReset(boolean sendsReset) throws Exception {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream()
+                    .write(ByteBufUtil.getBytes(
+                            Handshake.createOffer(ProtocolVersions.SUPPORTED, PeerService.RAFT, 1, ACCEPTOR_ID)
+                                    .encode()));
+            assertThat(socket.getInputStream().read()).isNotNegative();
+            if (sendsReset) {
+                socket.setSoLinger(true, 0);
+            } else {
+                // Closing a socket with unread input sends a reset.
+                socket.shutdownOutput();
+                socket.getInputStream().readAllBytes();
+            }
+        }
+
+        assertThat(takeNext(acceptorEvents.events)).isEqualTo(CloseReason.CLOSED);
+        assertThat(acceptorEvents.endOfStreamReceived).isEqualTo(!sendsReset);
+    }
+
     @Test
     void reportsRefusedWhereNoProcessListens() throws Exception {
         try (Socket boundWithoutListening = new Socket()) {
@@ -186,6 +211,12 @@ class TcpPeerNetworkTest {
     private static final class RecordingListener implements PeerListener {
         final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
         volatile RuntimeException failure;
+        volatile boolean endOfStreamReceived;
+
+        @Override
+        public void handleEndOfStream() {
+            endOfStreamReceived = true;
+        }
 
         @Override
         public void handleMessage(ByteBuffer message) {
