@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.epochlog.metadata.BrokerIncarnation;
 
 /**
  * Decides whether the process on one connection may register. Confined to the state thread.
@@ -90,10 +91,14 @@ final class RegistrationHandler {
             busy = false;
             ControllerState state = controller.getCommittedState();
             BrokerState broker = state.getImage().findBroker(brokerId);
-            if (broker == null
-                    || !isRegisteredBy(state, message, message.sequence())
+            if (!isRegisteredBy(state, message, message.sequence())
                     || isRegisteredBy(state, message, message.sequence() + 1)) {
                 session.sendStatus();
+                return;
+            }
+            if (broker == null) {
+                refuseRegistration(ControllerMessage.Refused.describeReplacement(
+                        new BrokerIncarnation(brokerId, state.getLastIncarnation(brokerId)), null));
                 return;
             }
             controller.getDetector().recordHeartbeat(broker, message.report().walPosition(), 0, false);

@@ -88,6 +88,26 @@ class RegistrationTest {
     }
 
     @Test
+    void stopsBrokerThatWasRemovedBeforeItLearnedOfItsRegistration() {
+        TestBroker added = cluster.getBroker(0);
+        added.startProcess();
+        cluster.waitUntil(() -> cluster.getImage().findBroker(0) != null);
+        for (int controllerId : TestCluster.CONTROLLER_IDS) {
+            cluster.simulation.getNetwork().blackholeConnections(controllerId, 0);
+            cluster.simulation.getNetwork().partition(controllerId, 0);
+        }
+        cluster.sendRequest(new ControllerRequest.Decommission(0));
+        cluster.waitUntil(() -> cluster.getImage().findBroker(0) == null);
+
+        cluster.simulation.getNetwork().unblockAllLinks();
+
+        assertThatThrownBy(() -> cluster.runForMs(5_000))
+                .rootCause()
+                .isInstanceOf(RegistrationException.class)
+                .hasMessage("broker 0#1 was decommissioned");
+    }
+
+    @Test
     void registersAgainAfterRunTimeDamage() {
         PartitionId partitionId = cluster.createPartition(1, 2, 3);
         broker.damagedPartitions = List.of(partitionId);
