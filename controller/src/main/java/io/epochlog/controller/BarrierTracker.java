@@ -130,14 +130,17 @@ final class BarrierTracker {
 
     private static RequestException createRefusal(WriteBatch batch, String subject) {
         List<Integer> brokerIds = batch.getImage().getHistory().quorum().listBrokerIds();
+        List<Integer> failedIds = brokerIds.stream()
+                .filter(brokerId -> !isLive(batch.getImage(), brokerId))
+                .toList();
         return new RequestException(
                 ControllerError.TIMED_OUT,
                 (batch.getImage().getHistory().isGenerationStable() ? "a majority" : "each") + " of brokers "
-                        + brokerIds + " must persist " + subject + ", and brokers "
-                        + brokerIds.stream()
-                                .filter(brokerId -> !isLive(batch.getImage(), brokerId))
-                                .toList()
-                        + " are down; start them, or run 'epochlog broker declare-lost' for those whose disks are lost, and retry");
+                        + brokerIds + " must persist " + subject
+                        + (failedIds.isEmpty()
+                                ? ", which is still in progress; retry"
+                                : ", and brokers " + failedIds
+                                        + " are down; start them, or run 'epochlog broker declare-lost' for those whose disks are lost, and retry"));
     }
 
     /** Forcing gives up the data of the failed brokers, so their copies of the metadata must not block it. */

@@ -1,6 +1,7 @@
 package io.epochlog.controller;
 
 import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.metadata.BrokerState;
@@ -23,7 +24,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.epochlog.controller.state.ControllerRecord;
 
 /**
  * One controller: it replays the metadata log, serves metadata to brokers, and runs an {@link ActiveController} while
@@ -280,7 +280,8 @@ public final class ControllerNode {
             if (controlService.wasRecentlyQueried()) {
                 reachability.startBackoff();
             }
-            activeController = new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports, exitMonitor);
+            activeController =
+                    new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports, exitMonitor);
             nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
             reviewActivation();
         }

@@ -4,12 +4,12 @@ import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import java.util.Objects;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.epochlog.metadata.BrokerIncarnation;
 
 /**
  * Decides whether the process on one connection may register. Confined to the state thread.

@@ -155,7 +155,9 @@ final class WriteFencing {
                 || (detector.hasEnded(broker)
                         && exitMonitor.hasObservedExit(
                                 member.brokerId(),
-                                state.getEvidence(member.brokerId()).registration().processId()));
+                                state.getEvidence(member.brokerId())
+                                        .registration()
+                                        .processId()));
     }
 
     private static void requireLiveMembers(MetadataImage image, List<List<BrokerIncarnation>> isrs, String outcome) {

@@ -8,10 +8,10 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
-import java.util.function.BiConsumer;
 
 /** A deletion or forced election does not succeed while the recorded ISR of brokers 1 to 3 can acknowledge writes. */
 class WriteFencingTest {
