@@ -18,7 +18,12 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code cluster top} shows: a sample, with rates since the previous one. Null means unknown. */
-record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> topics, List<GroupRow> groups) {
+record TopFrame(
+        HealthReport health,
+        List<BrokerRow> brokers,
+        List<TopicRow> topics,
+        List<GroupRow> groups,
+        boolean groupsComplete) {
     private static final int MAX_NAME_LENGTH = 36;
     /** The empty line and the header of a table. */
     private static final int TABLE_OVERHEAD_LINES = 2;
@@ -80,7 +85,8 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
                 .sorted(Comparator.comparingLong((GroupRow row) -> -Objects.requireNonNullElse(row.lag(), 0L))
                         .thenComparing(GroupRow::groupId))
                 .toList();
-        return new TopFrame(current.health(), listBrokers(current, produceRate), topics, groups);
+        return new TopFrame(
+                current.health(), listBrokers(current, produceRate), topics, groups, current.groupsComplete());
     }
 
     /** Returns at most about {@code maxLineCount} lines; the tables share them equally. */
@@ -88,6 +94,9 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
         List<String> lines = new ArrayList<>(health.formatSummary().lines().toList());
         if (brokers.isEmpty()) {
             return lines;
+        }
+        if (!groupsComplete) {
+            lines.add("groups can be missing, because not every broker listed them in time");
         }
         Table brokerTable = new Table("BROKER", "ADDRESS", "LEADERS", "REPLICAS", "OUT-OF-SYNC", "RECORDS/S");
         brokers.forEach(row -> brokerTable.addRow(

@@ -13,9 +13,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListGroupsOptions;
+import org.apache.kafka.clients.admin.ListGroupsResult;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -30,7 +33,11 @@ record TopSample(
         List<Node> brokers,
         List<TopicDescription> topics,
         List<Group> groups,
+        boolean groupsComplete,
         Map<TopicPartition, Long> endOffsets) {
+    /** Bounds each query during an outage, in which the client would retry it until the command's timeout. */
+    private static final int OUTAGE_TIMEOUT_MS = 2_000;
+
     record Group(String groupId, @Nullable String state, Map<TopicPartition, Long> committedOffsets) {}
 
     /** A failed query yields an empty sample with the status {@code UNREACHABLE}. */
@@ -39,14 +46,17 @@ record TopSample(
             ClusterMetadata metadata = ClusterMetadata.fetchMetadata(admin);
             List<TopicDescription> topics = metadata.topics();
             HealthReport health = HealthReport.fetchReport(connection);
+            Integer timeoutMs = health.cluster().acceptsWrites() ? null : OUTAGE_TIMEOUT_MS;
+            ListGroupsResult listing = admin.listGroups(new ListGroupsOptions().timeoutMs(timeoutMs));
             // Committed offsets are read before end offsets, so that a running consumer cannot show a negative lag.
-            List<Group> groups = fetchGroups(admin);
+            List<Group> groups = fetchGroups(admin, listing.valid().get(), timeoutMs);
             Map<TopicPartition, Long> endOffsets = TopicQueries.fetchAvailableOffsets(
                     admin,
                     topics.stream()
                             .flatMap(topic -> TopicQueries.listLedPartitions(topic).stream())
                             .toList(),
-                    OffsetSpec.latest());
+                    OffsetSpec.latest(),
+                    new ListOffsetsOptions().timeoutMs(timeoutMs));
             GapQueries gaps = new GapQueries(
                     connection,
                     Stream.concat(Stream.of(endOffsets), groups.stream().map(Group::committedOffsets))
@@ -61,25 +71,31 @@ record TopSample(
                     metadata.liveBrokers(),
                     topics,
                     groupsWithoutGaps,
+                    listing.errors().get().isEmpty(),
                     gaps.subtractGaps(endOffsets));
         } catch (ExecutionException e) {
             return new TopSample(
-                    System.nanoTime(), HealthReport.createUnreachable(e), List.of(), List.of(), List.of(), Map.of());
+                    System.nanoTime(),
+                    HealthReport.createUnreachable(e),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    false,
+                    Map.of());
         }
     }
 
-    private static List<Group> fetchGroups(Admin admin) throws ExecutionException, InterruptedException {
-        // While an offsets partition has no leader, the client retries until the timeout.
-        Collection<GroupListing> listings = admin.listGroups(new ListGroupsOptions().timeoutMs(5_000))
-                .valid()
-                .get();
+    private static List<Group> fetchGroups(Admin admin, Collection<GroupListing> listings, @Nullable Integer timeoutMs)
+            throws ExecutionException, InterruptedException {
         if (listings.isEmpty()) {
             return List.of();
         }
         Map<String, GroupListing> listingsById = listings.stream()
                 .collect(Collectors.toMap(GroupListing::groupId, listing -> listing, (first, _) -> first));
-        ListConsumerGroupOffsetsResult result = admin.listConsumerGroupOffsets(listingsById.keySet().stream()
-                .collect(Collectors.toMap(groupId -> groupId, _ -> new ListConsumerGroupOffsetsSpec())));
+        ListConsumerGroupOffsetsResult result = admin.listConsumerGroupOffsets(
+                listingsById.keySet().stream()
+                        .collect(Collectors.toMap(groupId -> groupId, _ -> new ListConsumerGroupOffsetsSpec())),
+                new ListConsumerGroupOffsetsOptions().timeoutMs(timeoutMs));
         List<Group> groups = new ArrayList<>();
         for (GroupListing listing : listingsById.values()) {
             Map<TopicPartition, Long> offsets = new HashMap<>();

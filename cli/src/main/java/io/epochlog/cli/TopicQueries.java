@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -80,7 +81,7 @@ final class TopicQueries {
     static Map<TopicPartition, Long> fetchOffsets(Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec)
             throws ExecutionException, InterruptedException {
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        requestOffsets(admin, partitions, spec)
+        requestOffsets(admin, partitions, spec, new ListOffsetsOptions())
                 .all()
                 .get()
                 .forEach((partition, info) -> offsets.put(partition, info.offset()));
@@ -91,7 +92,13 @@ final class TopicQueries {
     static Map<TopicPartition, Long> fetchAvailableOffsets(
             Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec)
             throws ExecutionException, InterruptedException {
-        ListOffsetsResult result = requestOffsets(admin, partitions, spec);
+        return fetchAvailableOffsets(admin, partitions, spec, new ListOffsetsOptions());
+    }
+
+    static Map<TopicPartition, Long> fetchAvailableOffsets(
+            Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec, ListOffsetsOptions options)
+            throws ExecutionException, InterruptedException {
+        ListOffsetsResult result = requestOffsets(admin, partitions, spec, options);
         Map<TopicPartition, Long> offsets = new HashMap<>();
         for (TopicPartition partition : partitions) {
             try {
@@ -106,7 +113,8 @@ final class TopicQueries {
     }
 
     private static ListOffsetsResult requestOffsets(
-            Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec) {
-        return admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)));
+            Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec, ListOffsetsOptions options) {
+        return admin.listOffsets(
+                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)), options);
     }
 }

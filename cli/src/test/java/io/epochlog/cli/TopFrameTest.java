@@ -74,6 +74,18 @@ class TopFrameTest {
         assertThat(lines.getLast()).isEqualTo("(91 more)");
     }
 
+    @Test
+    void statesThatGroupsCanBeMissing() {
+        TopSample complete = createSample(0, Map.of(), List.of());
+        TopSample incomplete =
+                new TopSample(0, complete.health(), LIVE_NODES, complete.topics(), List.of(), false, Map.of());
+
+        assertThat(TopFrame.compareSamples(complete, incomplete).formatLines(24))
+                .anyMatch(line -> line.startsWith("groups can be missing"));
+        assertThat(TopFrame.compareSamples(incomplete, complete).formatLines(24))
+                .noneMatch(line -> line.startsWith("groups can be missing"));
+    }
+
     private static TopSample createSample(
             long timeSeconds, Map<TopicPartition, Long> endOffsets, List<TopSample.Group> groups) {
         List<TopicDescription> topics = List.of(new TopicDescription(
@@ -90,6 +102,7 @@ class TopFrameTest {
                 List.of(),
                 List.of(),
                 new ControllerHealth(1000, List.of(1000), List.of(), List.of(), null));
-        return new TopSample(TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, endOffsets);
+        return new TopSample(
+                TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, true, endOffsets);
     }
 }

@@ -61,7 +61,8 @@ public record ClusterHealth(
     /** Queries the cluster once, with Kafka requests, which do not show full disks. A failed request yields the status {@code UNREACHABLE}. */
     public static ClusterHealth fetchHealth(Admin admin) {
         try {
-            return evaluateHealth(ClusterMetadata.fetchMetadata(admin), List.of(), Set.of());
+            ClusterMetadata metadata = ClusterMetadata.fetchMetadata(admin);
+            return evaluateHealth(metadata, List.of(), Topics.fetchPartitionsBelowMinIsr(admin, metadata));
         } catch (ExecutionException e) {
             return createUnreachable(Objects.requireNonNullElse(e.getCause(), e));
         } catch (InterruptedException e) {
