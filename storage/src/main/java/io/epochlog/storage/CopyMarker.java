@@ -29,9 +29,9 @@ final class CopyMarker {
         return copiedPaths;
     }
 
-    static List<String> listOverwrittenMarkers(Disk disk) throws IOException {
+    static List<String> listOverwrittenMarkers(Disk disk, List<String> walNames) throws IOException {
         List<String> overwrittenPaths = new ArrayList<>();
-        for (String path : listMarkers(disk)) {
+        for (String path : selectMarkers(disk, walNames)) {
             if (disk.getFileTimes(path).modificationTimeMs()
                     > disk.getCreationTimeMs(path) + MAX_CREATION_DURATION_MS) {
                 overwrittenPaths.add(path);
@@ -42,7 +42,7 @@ final class CopyMarker {
 
     /** Leaves only a marker that is neither a copy nor overwritten. */
     static void renewMarker(Disk disk) throws IOException {
-        for (String path : listOverwrittenMarkers(disk)) {
+        for (String path : listOverwrittenMarkers(disk, disk.listDirectory(DataDirectory.WAL))) {
             disk.delete(path);
         }
         for (String path : listCopiedMarkers(disk)) {
@@ -57,8 +57,12 @@ final class CopyMarker {
     }
 
     private static List<String> listMarkers(Disk disk) throws IOException {
+        return selectMarkers(disk, disk.listDirectory(DataDirectory.WAL));
+    }
+
+    private static List<String> selectMarkers(Disk disk, List<String> walNames) throws IOException {
         List<String> paths = new ArrayList<>();
-        for (String name : disk.listDirectory(DataDirectory.WAL)) {
+        for (String name : walNames) {
             String path = DataDirectory.WAL + "/" + name;
             if (path.startsWith(PATH_PREFIX) && FileIo.isAccessible(disk, path)) {
                 paths.add(path);

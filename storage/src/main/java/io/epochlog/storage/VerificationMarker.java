@@ -33,9 +33,10 @@ final class VerificationMarker {
         if (timeMs == Long.MAX_VALUE) {
             return timeMs;
         }
+        List<String> walNames = disk.listDirectory(DataDirectory.WAL);
         // A copy that preserves no times has also renewed the manifest's.
-        timeMs = CopyMarker.listOverwrittenMarkers(disk).isEmpty() ? timeMs : UNKNOWN_TIME_MS;
-        for (String path : listMarkers(disk)) {
+        timeMs = CopyMarker.listOverwrittenMarkers(disk, walNames).isEmpty() ? timeMs : UNKNOWN_TIME_MS;
+        for (String path : selectMarkers(walNames)) {
             timeMs = Math.min(timeMs, Long.parseLong(path.substring(PATH_PREFIX.length())));
         }
         try {
@@ -49,14 +50,14 @@ final class VerificationMarker {
     }
 
     static void deleteMarkers(Disk disk) throws IOException {
-        for (String path : listMarkers(disk)) {
+        for (String path : selectMarkers(disk.listDirectory(DataDirectory.WAL))) {
             disk.delete(path);
             FileIo.syncDirectory(disk, DataDirectory.WAL);
         }
     }
 
-    private static List<String> listMarkers(Disk disk) throws IOException {
-        return disk.listDirectory(DataDirectory.WAL).stream()
+    private static List<String> selectMarkers(List<String> walNames) {
+        return walNames.stream()
                 .map(name -> DataDirectory.WAL + "/" + name)
                 .filter(path -> path.matches(PATH_PREFIX + "\\d{1,18}"))
                 .toList();
