@@ -37,8 +37,15 @@ final class AnswerEvidence {
         // Java writes to a new leader while a request is open at a former one. It sent that request before this batch.
         proven = successorCount >= MIN_SUCCESSOR_COUNT
                 && (leaderEpoch == log.getHistory().findEpochAt(0)
-                        || findMaxAppendTimeMs(batch) < successorTimeMs - maxRequestAgeMs);
+                        || (hasMeasuredAppendTime(batch)
+                                && findMaxAppendTimeMs(batch) < successorTimeMs - maxRequestAgeMs));
         return proven;
+    }
+
+    /** Only the leader that appended the batches has compared their append times with its monotonic clock. */
+    private boolean hasMeasuredAppendTime(ProducerBatch batch) {
+        return leaderEpoch == log.getHistory().getLastEpoch()
+                && batch.baseOffset() >= log.getClockJumps().getSteadyOffset();
     }
 
     private long findMinAppendTimeMs(ProducerBatch batch) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogState {
     private final PartitionId partitionId;
+    private final ClockJumpTracker clockJumps = new ClockJumpTracker();
     private final EpochHistory history = new EpochHistory();
     private StoredLog storedLog;
     private CachedBatches batches;
@@ -47,6 +48,10 @@ final class LogState {
         batches = new CachedBatches(storedLog.getEnd());
         logStartOffset = image.logStartOffset();
         highWatermark = image.highWatermark();
+    }
+
+    ClockJumpTracker getClockJumps() {
+        return clockJumps;
     }
 
     PartitionId getPartitionId() {

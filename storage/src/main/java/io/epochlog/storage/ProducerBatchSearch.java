@@ -110,8 +110,7 @@ final class ProducerBatchSearch {
                     matcher = new BatchMatcher(batch, minTimestampMs, keepsTimestamps, stored);
                 }
                 if (answerEvidence.addBatch(stored)) {
-                    matcher.markDeletedBatchesAnswered(Math.min(
-                            stored.baseOffset(), log.getStoredLog().start().offset()));
+                    matcher.markDeletedBatchesAnswered(Math.min(stored.baseOffset(), log.getLogStartOffset()));
                 }
                 if (matcher.addHeader(stored, log.getHistory().findEpochAt(stored.baseOffset()))
                         && matcher.needsRecords(stored, findKnownTimestampBound(stored))) {

@@ -105,6 +105,9 @@ final class StoreJournal {
 
     void appendBatches(LogState log, ByteBuffer batches, long appendTimeMs) {
         writeMetadataIndex();
+        log.getClockJumps()
+                .recordAppend(
+                        log.getLogEndOffset(), appendTimeMs, context.loop().getMonotonicMs());
         long address = wal.appendBatches(log.getPartitionId(), log.getHighWatermark(), appendTimeMs, batches)
                 - batches.position();
         CachedBatches cachedBatches = log.getCachedBatches();

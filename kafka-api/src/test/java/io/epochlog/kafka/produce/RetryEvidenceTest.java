@@ -193,6 +193,22 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         assertThat(receiveResult()).isEqualTo(FAIL);
     }
 
+    @Test
+    void failsRenumberedDeletedBatchAfterAClockJump() {
+        assertResult(0, 0, "a", "0");
+        moveLeader(2);
+        deleteAllRecords();
+        assertAppended(0, 1, "b");
+        for (int brokerId = 1; brokerId <= 3; brokerId++) {
+            cluster.simulation.getNode(brokerId).shiftWallClock(125_000);
+        }
+        cluster.simulation.runForMs(5_000);
+        for (int sequence = 2; sequence <= 11; sequence++) {
+            assertAppended(0, sequence, "b");
+        }
+        assertResult(1, 0, "a", FAIL);
+    }
+
     /** librdkafka's epoch has wrapped while it wrote only to other partitions. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
