@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.MediaErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -86,7 +87,7 @@ final class LogFlush {
         }
         try {
             if (!keepsExpiredSegments) {
-                dropExpiredSegments();
+                dropExpiredSegments(findDropLimit(source));
             }
         } catch (DamagedDataException e) {
             damage = e;
@@ -172,9 +173,21 @@ final class LogFlush {
         }
     }
 
-    private void dropExpiredSegments() throws IOException, DamagedDataException {
-        int droppedCount = log.segments().size()
-                - log.listSegmentsFrom(image.logStartOffset()).size();
+    /** A drop reads batches for their digests, and new extents get their paths only after this checkpoint. The next drops the rest. */
+    private long findDropLimit(SegmentAppender.Source source) {
+        CachedBatches batches = source.batches();
+        int expiredCount = policy.featureVersion() >= FeatureVersion.V3 ? batches.findIndex(image.logStartOffset()) : 0;
+        for (int index = 0; index < expiredCount; index++) {
+            if (source.isReferenced(index)) {
+                return batches.getBaseOffset(index);
+            }
+        }
+        return image.logStartOffset();
+    }
+
+    private void dropExpiredSegments(long limitOffset) throws IOException, DamagedDataException {
+        int droppedCount =
+                log.segments().size() - log.listSegmentsFrom(limitOffset).size();
         if (droppedCount == 0) {
             return;
         }

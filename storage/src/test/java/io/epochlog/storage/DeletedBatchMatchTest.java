@@ -202,6 +202,26 @@ class DeletedBatchMatchTest {
     }
 
     @Test
+    void largeBatchThatIsDeletedBeforeItsCheckpointGetsItsDigest() {
+        StoreFixture fixture = new ReplicatedStores(1, 1, StorageSettings.DEFAULTS).getStore(0);
+        String value = "a".repeat(40_000);
+        fixture.getLog().startEpoch(0);
+        for (int offset = 0; offset < 40; offset++) {
+            ByteBuffer batch = createBatch(offset, 0, TIMESTAMP_MS, value);
+            BatchHeader.assignPosition(batch, 0, offset, 0);
+            fixture.getLog().append(batch, TestBatches.APPEND_TIME_MS);
+            fixture.awaitDurable();
+        }
+        fixture.getLog().advanceHighWatermark(40);
+        fixture.getLog().advanceLogStart(40);
+        fixture.simulation.runForMs(30_000);
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.listFiles(".segment")).isEmpty();
+        assertThat(matchBatch(fixture, createBatch(5, 0, TIMESTAMP_MS, value))).isEqualTo(new BatchMatch.Stored(5, 6));
+    }
+
+    @Test
     void reusedSequencesOfManyProducersAreRecognized() {
         for (int producerId = 1; producerId <= PRODUCER_COUNT; producerId++) {
             commitBatch(createBatch(producerId, 0, TIMESTAMP_MS, "a"));
