@@ -43,6 +43,7 @@ final class GroupMachine {
     private final HeartbeatIntervals heartbeatIntervals;
     private final ClassicMembership classicMembership;
     private final AssignmentAcknowledgements acknowledgements;
+    private final GenerationTopicIds generationTopicIds = new GenerationTopicIds(this);
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
 
@@ -94,6 +95,7 @@ final class GroupMachine {
                                     GroupMetadataManager.groupSessionTimeoutKey(groupId, memberId), timeoutMs)));
         } else if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recordLoad(group);
+            generationTopicIds.loadTopicIds(group, shard.getLiveRecords().findClassicGroup(groupId));
             new ClassicOwnership(this, group).checkPartitionCounts();
         }
     }
@@ -123,7 +125,10 @@ final class GroupMachine {
                         handleConsumerMemberRemoval(key.memberId());
                     }
                 }
-                shard.getWriter().addRecords(result.records());
+                shard.getWriter()
+                        .addRecords(result.records().stream()
+                                .map(generationTopicIds::addTopicIds)
+                                .toList());
             } catch (ApiException exception) {
                 throw new IllegalStateException("Cannot apply the records of a group operation", exception);
             }
@@ -229,6 +234,10 @@ final class GroupMachine {
 
     AssignmentAcknowledgements getAcknowledgements() {
         return acknowledgements;
+    }
+
+    GenerationTopicIds getGenerationTopicIds() {
+        return generationTopicIds;
     }
 
     TopicCatalog getTopics() {

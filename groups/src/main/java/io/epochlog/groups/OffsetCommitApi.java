@@ -155,19 +155,22 @@ final class OffsetCommitApi {
             Shard shard, RequestContext context, OffsetCommitRequestData request) {
         // Entries that repeat a topic become one change, whose growth can then be computed.
         request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
-        CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result = shard.callGroup(
-                request.groupId(),
-                machine -> machine.getStateMachine()
-                        .commitOffset(
-                                context,
-                                request.setGenerationIdOrMemberEpoch(
-                                        machine.translateGeneration(request.generationIdOrMemberEpoch()))));
         List<OffsetChange> commits = new ArrayList<>();
-        result.records().forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
+        OffsetCommitResponseData response = shard.callGroup(request.groupId(), machine -> {
+            request.setGenerationIdOrMemberEpoch(machine.translateGeneration(request.generationIdOrMemberEpoch()));
+            CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result =
+                    machine.getStateMachine().commitOffset(context, request);
+            result.records().forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
+            commits.forEach(
+                    new RecreatedTopicGuard(machine, shard.getOffsets(), request.memberId(), result.response())
+                            ::checkCommit);
+            return result.response();
+        });
+        commits.removeIf(commit -> commit.offsets().isEmpty());
         shard.getOffsetMemory().checkGroupCreation(request.groupId(), Errors.INVALID_COMMIT_OFFSET_SIZE);
         shard.getOffsetMemory().checkCommits(commits);
         commits.forEach(shard.getWriter()::addOffsetChange);
-        return result.response();
+        return response;
     }
 
     private static OffsetDeleteResponseData runDelete(

@@ -157,9 +157,8 @@ final class OffsetFetchApi {
                             .map(index -> describeAbsentOffset(index).setErrorCode(error.code()))
                             .toList());
         }
-        TopicOffsets stored = shard.getOffsets().findTopic(groupId, topic.name());
         Map<Integer, CommittedOffset> offsets =
-                stored != null && stored.getTopicId().equals(topic.id()) ? stored.findOffsets(indexes) : Map.of();
+                shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
         return new OffsetFetchResponseTopics()
                 .setTopicId(topic.id())
                 .setName(topic.name())

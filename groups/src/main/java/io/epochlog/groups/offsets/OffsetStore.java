@@ -104,6 +104,13 @@ public final class OffsetStore {
         return group == null ? null : group.topicsByName().get(topicName);
     }
 
+    /** See {@link TopicOffsets#findOffsets}. R12: omits the offsets of another topic with the same name. */
+    public Map<Integer, CommittedOffset> findOffsets(
+            String groupId, String topicName, Uuid topicId, List<Integer> partitionIndexes) {
+        TopicOffsets topic = findTopic(groupId, topicName);
+        return topic != null && topic.getTopicId().equals(topicId) ? topic.findOffsets(partitionIndexes) : Map.of();
+    }
+
     public List<TopicOffsets> listTopics(String groupId) {
         GroupOffsets group = groups.get(groupId);
         return group == null ? List.of() : List.copyOf(group.topicsByName().values());

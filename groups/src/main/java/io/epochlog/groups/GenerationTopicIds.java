@@ -1,0 +1,91 @@
+package io.epochlog.groups;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The IDs that a classic group's topics had when its generation was assigned. The group's record holds them in a tagged
+ * field, which earlier releases ignore. Confined to the group thread.
+ */
+final class GenerationTopicIds {
+    /** Kafka numbers its tags from 0. */
+    private static final int TAG = 10_000;
+
+    private static final short FIRST_VERSION_WITH_TAGS = 4;
+    private static final int FIXED_ENTRY_BYTES = Short.BYTES + 2 * Long.BYTES;
+
+    private final GroupMachine machine;
+    private final Map<String, Uuid> topicIdsByName = new LinkedHashMap<>();
+    private int generationId = -1;
+
+    GenerationTopicIds(GroupMachine machine) {
+        this.machine = machine;
+    }
+
+    boolean isRecreated(String topicName, Uuid currentTopicId) {
+        return !topicIdsByName.getOrDefault(topicName, currentTopicId).equals(currentTopicId);
+    }
+
+    /** Returns the record to log in place of {@code record}. */
+    CoordinatorRecord addTopicIds(CoordinatorRecord record) {
+        if (record.value() == null
+                || !(record.value().message() instanceof GroupMetadataValue value)
+                || !(machine.findGroup() instanceof ClassicGroup group)
+                || value.members().isEmpty()) {
+            return record;
+        }
+        if (generationId != group.generationId()) {
+            startGeneration(group);
+        }
+        value.unknownTaggedFields().add(new RawTaggedField(TAG, encodeTopicIds()));
+        return CoordinatorRecord.record(record.key(), new ApiMessageAndVersion(value, FIRST_VERSION_WITH_TAGS));
+    }
+
+    /** The record of an earlier release lacks the field, so the current IDs apply. */
+    void loadTopicIds(ClassicGroup group, @Nullable GroupMetadataValue value) {
+        startGeneration(group);
+        if (value != null) {
+            value.unknownTaggedFields().stream()
+                    .filter(field -> field.tag() == TAG)
+                    .forEach(field -> decodeTopicIds(field.data()));
+        }
+    }
+
+    private void startGeneration(ClassicGroup group) {
+        generationId = group.generationId();
+        topicIdsByName.clear();
+        for (String name : group.subscribedTopics().orElse(Set.of())) {
+            machine.getTopics().topicMetadata(name).ifPresent(topic -> topicIdsByName.put(topic.name(), topic.id()));
+        }
+    }
+
+    private byte[] encodeTopicIds() {
+        ByteBufferAccessor fields = new ByteBufferAccessor(ByteBuffer.allocate(topicIdsByName.keySet().stream()
+                .mapToInt(name -> FIXED_ENTRY_BYTES + Utils.utf8Length(name))
+                .sum()));
+        topicIdsByName.forEach((name, topicId) -> {
+            fields.writeShort((short) Utils.utf8Length(name));
+            fields.writeByteArray(Utils.utf8(name));
+            fields.writeUuid(topicId);
+        });
+        return fields.buffer().array();
+    }
+
+    private void decodeTopicIds(byte[] bytes) {
+        ByteBufferAccessor fields = new ByteBufferAccessor(ByteBuffer.wrap(bytes));
+        while (fields.remaining() > 0) {
+            topicIdsByName.put(fields.readString(fields.readShort()), fields.readUuid());
+        }
+    }
+}

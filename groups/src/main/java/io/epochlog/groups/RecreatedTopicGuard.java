@@ -1,0 +1,102 @@
+package io.epochlog.groups;
+
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.OffsetStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+
+/**
+ * R12: refuses the positions of a member whose assignment precedes a topic's recreation, unless their leader epochs show that
+ * they are in the new topic. Confined to the group thread.
+ */
+record RecreatedTopicGuard(
+        GroupMachine machine, OffsetStore offsets, String memberId, OffsetCommitResponseData response) {
+    /** Corrects {@code commit}, whose member has been validated, and its part of the response. */
+    void checkCommit(OffsetChange commit) {
+        ConsumerGroupMember member = machine.findConsumerMember(memberId);
+        if (member != null && mayOwnPredecessor(member, commit.topicId())) {
+            refuseUnprovenPositions(
+                    commit, member.useClassicProtocol() ? Errors.REBALANCE_IN_PROGRESS : Errors.OFFSET_OUT_OF_RANGE);
+        } else if (machine.findGroup() instanceof ClassicGroup group
+                && group.hasMember(memberId)
+                && machine.getGenerationTopicIds().isRecreated(commit.topicName(), commit.topicId())
+                && refuseUnprovenPositions(commit, selectError(group))) {
+            addStartOffsets(commit);
+            if (group.isInState(ClassicGroupState.STABLE)) {
+                machine.startRebalance(group, "an assigned topic was recreated");
+            }
+        }
+    }
+
+    /** A cooperative member keeps its positions through a rebalance, unless it loses its generation. */
+    private static Errors selectError(ClassicGroup group) {
+        return group.protocolName().orElse("").equals(CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME)
+                ? Errors.ILLEGAL_GENERATION
+                : Errors.REBALANCE_IN_PROGRESS;
+    }
+
+    private boolean mayOwnPredecessor(ConsumerGroupMember member, Uuid topicId) {
+        return !member.assignedPartitions().containsKey(topicId)
+                && !member.partitionsPendingRevocation().containsKey(topicId)
+                && Stream.of(member.assignedPartitions(), member.partitionsPendingRevocation())
+                        .flatMap(partitions -> partitions.keySet().stream())
+                        .anyMatch(machine.getTopics()::isTopicDeleted);
+    }
+
+    /**
+     * Returns whether any was refused. A stored epoch shows that the partition's consumer has noticed the recreation. A topic
+     * that was recreated below feature version 3 has no first epoch to compare with.
+     */
+    private boolean refuseUnprovenPositions(OffsetChange commit, Errors error) {
+        TopicCatalog topics = machine.getTopics();
+        boolean hasFirstEpoch =
+                topics.getFirstEpoch(topics.topicMetadata(commit.topicId()).orElseThrow()) > 0;
+        Map<Integer, CommittedOffset> stored = findStoredOffsets(
+                commit,
+                commit.offsets().stream().map(CommittedOffset::partitionIndex).toList());
+        Set<Integer> refusedIndexes = commit.offsets().stream()
+                .filter(entry -> entry.offset() > 0)
+                .filter(entry -> !hasFirstEpoch
+                        || (entry.leaderEpoch() < 0
+                                && stored.getOrDefault(entry.partitionIndex(), entry)
+                                                .leaderEpoch()
+                                        < 0))
+                .map(CommittedOffset::partitionIndex)
+                .collect(Collectors.toSet());
+        response.topics().stream()
+                .filter(topic -> topic.name().equals(commit.topicName()))
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(partition -> refusedIndexes.contains(partition.partitionIndex()))
+                .forEach(partition -> partition.setErrorCode(error.code()));
+        return commit.offsets().removeIf(entry -> refusedIndexes.contains(entry.partitionIndex()));
+    }
+
+    /** The rebalance discards every member's positions, and {@code auto.offset.reset=latest} would then skip records. */
+    private void addStartOffsets(OffsetChange commit) {
+        Set<Integer> committedIndexes =
+                commit.offsets().stream().map(CommittedOffset::partitionIndex).collect(Collectors.toSet());
+        List<Integer> indexes = IntStream.range(0, machine.getTopics().getPartitionCount(commit.topicName()))
+                .boxed()
+                .toList();
+        Map<Integer, CommittedOffset> stored = findStoredOffsets(commit, indexes);
+        indexes.stream()
+                .filter(index -> !committedIndexes.contains(index) && !stored.containsKey(index))
+                .forEach(index -> commit.offsets().add(new CommittedOffset(index, 0, -1, "")));
+    }
+
+    private Map<Integer, CommittedOffset> findStoredOffsets(OffsetChange commit, List<Integer> partitionIndexes) {
+        return offsets.findOffsets(commit.groupId(), commit.topicName(), commit.topicId(), partitionIndexes);
+    }
+}

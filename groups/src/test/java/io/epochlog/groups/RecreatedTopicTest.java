@@ -1,0 +1,122 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.TopicConfig;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits of members whose assignment precedes the recreation of their topic. */
+class RecreatedTopicTest {
+    private static final int NO_EPOCH = -1;
+    private static final int FIRST_EPOCH = 8;
+
+    private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
+    private final OffsetClient client =
+            new OffsetClient(fixture, "billing", "events", fixture.createTopic("events", 2));
+    private final ClassicMember member = new ClassicMember(fixture, 5);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartsClassicGroupAtOffsetZero(boolean coordinatorRestarts) {
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic(FIRST_EPOCH);
+        if (coordinatorRestarts) {
+            fixture.restartBroker();
+        }
+
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(commitAsMember(101, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+
+        fixture.awaitResponse(member.joinAndSync());
+        fixture.failOver();
+        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(5L, 0L);
+    }
+
+    @Test
+    void endsGenerationOfCooperativeMember() {
+        member.syncProtocolName = "cooperative-sticky";
+        member.protocolNames = List.of(member.syncProtocolName);
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void refusesPositionWithEpochIfTopicHasNoFirstEpoch() {
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic(0);
+
+        assertThat(commitAsMember(100, 3)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    @Test
+    void keepsPositionOfMemberThatHasCommittedEpochOfNewTopic() {
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitAsMember(5, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(commitAsMember(6, NO_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(6L);
+    }
+
+    @Test
+    void acceptsPositionInTopicThatCoordinatorLearnsOfAfterAssignment() {
+        fixture.deleteTopic("events");
+        fixture.awaitResponse(member.joinAndSync());
+        fixture.createTopic("events", 2);
+
+        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void storesNothingForUnknownMember() {
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitOffset("unknown", member.generationId, 100, NO_EPOCH)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).isEmpty();
+    }
+
+    @Test
+    void refusesPositionOfKip848MemberThatOwnsDeletedTopic() {
+        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
+                .memberEpoch();
+        assertThat(commitOffset("first", memberEpoch, 99, NO_EPOCH)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitOffset("first", memberEpoch, 100, NO_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(client.fetchOffsets()).isEmpty();
+    }
+
+    private void recreateTopic(int firstEpoch) {
+        UUID topicId = new UUID(5, 5);
+        fixture.deleteTopic("events");
+        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(topicId, "events", TopicConfig.DEFAULTS, firstEpoch)));
+        fixture.applyRecords(CoordinatorFixture.describeTopic(topicId, "events", 2));
+    }
+
+    private Errors commitAsMember(long offset, int leaderEpoch) {
+        return commitOffset(member.memberId, member.generationId, offset, leaderEpoch);
+    }
+
+    private Errors commitOffset(String memberId, int generationId, long offset, int leaderEpoch) {
+        OffsetCommitRequestData request =
+                client.createCommit(offset, 0).setMemberId(memberId).setGenerationIdOrMemberEpoch(generationId);
+        request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
+        return fixture.awaitResponse(client.sendCommit(request, 9));
+    }
+}
