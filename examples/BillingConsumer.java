@@ -16,13 +16,17 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
@@ -154,8 +158,32 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
                         .equals(positions.get(partition).leaderEpoch()));
     }
 
+    /** A broker that lags can still return a deleted topic's ID for the name, so an equal ID needs confirmation. */
     private boolean isTopicRecreated() throws InterruptedException {
-        return !waitForTopicId(admin, topic).equals(topicId);
+        while (!isTopicIdConfirmed()) {
+            if (!waitForTopicId(admin, topic).equals(topicId)) {
+                return true;
+            }
+            System.out.println("waiting for the controllers to confirm topicId=" + topicId);
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+        return false;
+    }
+
+    /** A broker describes a topic by ID with its authorized operations only from metadata that a controller confirms. */
+    private boolean isTopicIdConfirmed() throws InterruptedException {
+        try {
+            var topicIds = TopicCollection.ofTopicIds(List.of(Uuid.fromString(topicId)));
+            admin.describeTopics(topicIds, new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                    .allTopicIds()
+                    .get();
+            return true;
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof UnknownTopicIdException)) {
+                throw new IllegalStateException("cannot confirm topicId=" + topicId, e);
+            }
+            return false;
+        }
     }
 
     /** Seeking with the epoch makes the client validate the position with the leader before it fetches. */

@@ -129,7 +129,37 @@ final class WriteFencing {
     }
 
     private List<List<BrokerIncarnation>> selectUnfenced(ControllerState state, PutPendingDeletion deletion) {
-        return selectUnfenced(state, deletion.isrs(), deletion.previousIndex() + 1);
+        long changeIndex = deletion.previousIndex() + 1;
+        List<List<BrokerIncarnation>> isrs = selectUnfenced(state, deletion.isrs(), changeIndex);
+        return isrs.isEmpty() ? selectUnfencedCoordinators(state, changeIndex) : isrs;
+    }
+
+    /**
+     * A coordinator that lacks a deletion would store commits for the recreated topic under the deleted ID. Its followers
+     * do not prevent that, so the leader itself must have the deletion, or a member must know that its epoch has ended.
+     */
+    private List<List<BrokerIncarnation>> selectUnfencedCoordinators(ControllerState state, long changeIndex) {
+        Topic offsetsTopic = state.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
+        if (offsetsTopic == null) {
+            return List.of();
+        }
+        Set<Integer> informedIds = listInformedIds(state, changeIndex);
+        List<List<BrokerIncarnation>> isrs = new ArrayList<>();
+        for (PartitionState partition : offsetsTopic.partitions()) {
+            if (partition.leader() == null || !partition.isEpochStarted()) {
+                isrs.addAll(selectUnfenced(
+                        state, streamPossibleIsrs(partition).toList(), state.getImage().getIndex()));
+            } else if (!informedIds.contains(partition.leader().brokerId())) {
+                isrs.add(partition.isr());
+            }
+        }
+        return isrs;
+    }
+
+    private Set<Integer> listInformedIds(ControllerState state, long changeIndex) {
+        return reports.selectReports(
+                        report -> report.acceptsImage(state.getImage()) && report.imageIndex() >= changeIndex)
+                .keySet();
     }
 
     private List<List<BrokerIncarnation>> selectUnfenced(
@@ -137,9 +167,7 @@ final class WriteFencing {
         if (isrs.isEmpty()) {
             return isrs;
         }
-        Set<Integer> informedIds = reports.selectReports(
-                        report -> report.acceptsImage(state.getImage()) && report.imageIndex() >= changeIndex)
-                .keySet();
+        Set<Integer> informedIds = listInformedIds(state, changeIndex);
         return isrs.stream()
                 .filter(isr -> isr.stream()
                         .noneMatch(member -> informedIds.contains(member.brokerId()) || hasEnded(state, member)))

@@ -85,17 +85,25 @@ public final class MetadataHandler {
                 || (exchange.getVersion() == 0 && request.topics().isEmpty());
         Consumer<Boolean> responder = imageCurrent -> {
             ThrottledRequest throttled =
-                    new ThrottledRequest(exchange, allTopics ? null : request.topics(), imageCurrent);
+                    new ThrottledRequest(exchange, allTopics ? null : request.topics(), imageCurrent, !imageCurrent && requiresConfirmedIds(request));
             throttle.submitRequest(throttled, throttled.estimateResponseBytes());
         };
         MetadataImage image = context.getImage();
         if (allTopics
+                || requiresConfirmedIds(request)
                 || request.topics().stream()
                         .anyMatch(topic -> KafkaIds.findTopic(image, topic.name(), topic.topicId()) == null)) {
             context.refresher().refreshImage(responder);
         } else {
             responder.accept(false);
         }
+    }
+
+    /** Only admin clients ask for authorized operations. They use an ID to learn whether that topic still exists. */
+    private static boolean requiresConfirmedIds(MetadataRequestData request) {
+        return request.includeTopicAuthorizedOperations()
+                && request.topics() != null
+                && request.topics().stream().anyMatch(topic -> !topic.topicId().equals(Uuid.ZERO_UUID));
     }
 
     public void handleDescribeCluster(Exchange exchange, DescribeClusterRequestData request) {
@@ -179,12 +187,14 @@ public final class MetadataHandler {
         private final @Nullable List<MetadataRequestTopic> requestedTopics;
 
         private final boolean imageCurrent;
+        private final boolean topicsWithheld;
 
         ThrottledRequest(
-                Exchange exchange, @Nullable List<MetadataRequestTopic> requestedTopics, boolean imageCurrent) {
+                Exchange exchange, @Nullable List<MetadataRequestTopic> requestedTopics, boolean imageCurrent, boolean topicsWithheld) {
             this.exchange = exchange;
             this.requestedTopics = requestedTopics;
             this.imageCurrent = imageCurrent;
+            this.topicsWithheld = topicsWithheld;
         }
 
         long estimateResponseBytes() {
@@ -240,7 +250,7 @@ public final class MetadataHandler {
                 Set<UUID> describedIds = new HashSet<>();
                 for (MetadataRequestTopic requested : requestedTopics) {
                     Topic topic = KafkaIds.findTopic(image, requested.name(), requested.topicId());
-                    if (topic == null) {
+                    if (topic == null || topicsWithheld) {
                         response.topics().add(describeMissingTopic(requested, exchange.getVersion(), imageCurrent));
                     } else if (describedIds.add(topic.id())) {
                         response.topics().add(cache.getResponseTopic(image, topic, format));

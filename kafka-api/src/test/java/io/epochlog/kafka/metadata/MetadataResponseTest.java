@@ -22,6 +22,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
+import org.apache.kafka.common.Uuid;
 
 /** Clients replace their cache with each Metadata response, so none may be incomplete. */
 class MetadataResponseTest {
@@ -56,6 +57,22 @@ class MetadataResponseTest {
                         .partitions()
                         .size())
                 .containsOnly(2);
+    }
+
+    @Test
+    void describesTopicIdWithAuthorizedOperationsOnlyFromConfirmedImage() {
+        UUID topicId = cluster.createTopic("events", 1).id();
+        MetadataRequestData request = new MetadataRequestData()
+                .setIncludeTopicAuthorizedOperations(true)
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic()
+                        .setName(null)
+                        .setTopicId(new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()))));
+        assertThat(fetchTopicError(request)).isEqualTo(Errors.NONE);
+
+        cluster.getBroker(1).channel().disconnect();
+
+        assertThat(fetchTopicError(request)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+        assertThat(fetchTopicError(request.setIncludeTopicAuthorizedOperations(false))).isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -166,6 +183,11 @@ class MetadataResponseTest {
                         MetadataResponseData.class)
                 .brokers()
                 .size();
+    }
+
+    private Errors fetchTopicError(MetadataRequestData request) {
+        MetadataResponseData response = cluster.connectClient(1).callApi(request, MetadataResponseData.class);
+        return Errors.forCode(response.topics().iterator().next().errorCode());
     }
 
     private List<Integer> fetchBrokerIds() {
