@@ -148,7 +148,9 @@ final class WriteFencing {
         for (PartitionState partition : offsetsTopic.partitions()) {
             if (partition.leader() == null || !partition.isEpochStarted()) {
                 isrs.addAll(selectUnfenced(
-                        state, streamPossibleIsrs(partition).toList(), state.getImage().getIndex()));
+                        state,
+                        streamPossibleIsrs(partition).toList(),
+                        state.getImage().getIndex()));
             } else if (!informedIds.contains(partition.leader().brokerId())) {
                 isrs.add(partition.isr());
             }

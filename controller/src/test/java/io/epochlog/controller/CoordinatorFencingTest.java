@@ -2,10 +2,10 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.metadata.PartitionId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +21,13 @@ class CoordinatorFencingTest {
     @BeforeEach
     void createOffsetsTopic() {
         cluster.sendRequest(new ControllerRequest.CreateTopic(
-                offsetsPartitionId.topicId(), Topic.OFFSETS_TOPIC_NAME, -1, -1, List.of(List.of(4, 5, 6)), Map.of(), false));
+                offsetsPartitionId.topicId(),
+                Topic.OFFSETS_TOPIC_NAME,
+                -1,
+                -1,
+                List.of(List.of(4, 5, 6)),
+                Map.of(),
+                false));
         cluster.waitUntil(() -> cluster.getPartition(offsetsPartitionId).isEpochStarted());
     }
 

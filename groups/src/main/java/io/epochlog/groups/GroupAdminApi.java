@@ -20,10 +20,10 @@ import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
@@ -39,15 +39,15 @@ final class GroupAdminApi {
     }
 
     /** The list is complete or an error: a partition that cannot answer makes the client retry. */
-    void listGroups(ListGroupsRequestData request, Consumer<ApiMessage> callback) {
+    void listGroups(ListGroupsRequestData request, GroupClient client, Consumer<ApiMessage> callback) {
         if (router.hasUnservedPartition()) {
             callback.accept(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
             return;
         }
         Predicate<String> states = createFilter(request.statesFilter());
         Predicate<String> types = createFilter(request.typesFilter());
-        Consumer<List<ListedGroup>> onListing = groups -> callback.accept(new ListGroupsResponseData()
-                .setGroups(groups.stream()
+        Consumer<ListGroupsResponseData> onListing =
+                listing -> callback.accept(listing.setGroups(listing.groups().stream()
                         .filter(group -> states.test(group.groupState()) && types.test(group.groupType()))
                         .toList()));
         Responses.<OffsetsPartition, ListGroupsResponseData>gatherResponses(
@@ -69,6 +69,7 @@ final class GroupAdminApi {
                                         responses.stream()
                                                 .flatMap(response -> response.groups().stream())
                                                 .toList(),
+                                        client.mergesListings(),
                                         onListing)));
     }
 
@@ -119,13 +120,21 @@ final class GroupAdminApi {
                 groups -> callback.accept(new ConsumerGroupDescribeResponseData().setGroups(groups)));
     }
 
-    void deleteGroups(RequestContext context, DeleteGroupsRequestData request, Consumer<ApiMessage> callback) {
+    void deleteGroups(
+            RequestContext context,
+            DeleteGroupsRequestData request,
+            GroupClient client,
+            Consumer<ApiMessage> callback) {
         ResponseBudget budget = new ResponseBudget(context.apiVersion());
-        runPerGroup(
+        Responses.<String, DeletableGroupResult>gatherResponses(
                 request.groupsNames().stream().distinct().toList(),
-                (shard, groupId) -> budget.readWithinBudget(() -> deleteGroup(shard, context, groupId)),
-                (groupId, error) ->
-                        new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()),
+                (groupId, onResult) -> DeletionOrder.submitDeletion(
+                        router,
+                        groupId,
+                        client,
+                        (shard, order) -> budget.readWithinBudget(() -> deleteGroup(shard, context, groupId, order)),
+                        error -> new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()),
+                        onResult),
                 results -> callback.accept(
                         new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results))));
     }
@@ -148,13 +157,18 @@ final class GroupAdminApi {
                         .toList());
     }
 
-    private static DeletableGroupResult deleteGroup(Shard shard, RequestContext context, String groupId) {
-        DeletableGroupResult result = shard.callGroup(
-                groupId,
-                machine -> machine.applyResult(machine.getStateMachine().deleteGroups(context, List.of(groupId)))
-                        .iterator()
-                        .next()
-                        .duplicate());
+    private static DeletableGroupResult deleteGroup(
+            Shard shard, RequestContext context, String groupId, DeletionOrder order) {
+        DeletableGroupResult result = shard.callGroup(groupId, machine -> {
+            Group group = machine.findGroup();
+            if (group != null && group.isEmpty()) {
+                shard.getOffsets().listTopics(groupId).forEach(topic -> order.checkRemoval(shard, topic));
+            }
+            return machine.applyResult(machine.getStateMachine().deleteGroups(context, List.of(groupId)))
+                    .iterator()
+                    .next()
+                    .duplicate();
+        });
         if (result.errorCode() == Errors.NONE.code()) {
             for (TopicOffsets topic : shard.getOffsets().listTopics(groupId)) {
                 List<Integer> indexes = topic.listOffsets().stream()

@@ -47,22 +47,26 @@ public final class GroupCoordinator implements GroupService {
 
     @Override
     public void handleRequest(
-            RequestContext context, ApiMessage request, TopicFilter filter, Consumer<ApiMessage> callback) {
+            RequestContext context,
+            ApiMessage request,
+            TopicFilter filter,
+            GroupClient client,
+            Consumer<ApiMessage> callback) {
         switch (request) {
             case ConsumerGroupHeartbeatRequestData data ->
                 consumerGroups.handleHeartbeat(context, data, filter, callback);
             case HeartbeatRequestData data -> classicGroups.handleHeartbeat(context, data, callback);
             case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, callback);
             case OffsetFetchRequestData data -> offsetFetches.fetchOffsets(context.apiVersion(), data, callback);
-            case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, callback);
+            case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, client, callback);
             case FindCoordinatorRequestData data -> finder.findCoordinators(context.apiVersion(), data, callback);
             case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, callback);
             case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
             case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);
-            case ListGroupsRequestData data -> admin.listGroups(data, callback);
+            case ListGroupsRequestData data -> admin.listGroups(data, client, callback);
             case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);
             case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(context, data, callback);
-            case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, callback);
+            case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, client, callback);
             default -> throw new IllegalArgumentException("apiKey=" + request.apiKey() + " is not a group API");
         }
     }

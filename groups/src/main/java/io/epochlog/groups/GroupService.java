@@ -28,5 +28,10 @@ public interface GroupService {
      * Handles a decoded request, whose buffers the service may keep. The callback runs exactly once, with response data
      * that is valid for the request's version. {@code filter} restricts what the client's regular expression matches.
      */
-    void handleRequest(RequestContext context, ApiMessage request, TopicFilter filter, Consumer<ApiMessage> callback);
+    void handleRequest(
+            RequestContext context,
+            ApiMessage request,
+            TopicFilter filter,
+            GroupClient client,
+            Consumer<ApiMessage> callback);
 }

@@ -1,10 +1,12 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.TopicOffsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -45,16 +47,22 @@ final class OffsetCommitApi {
                         callback::accept));
     }
 
-    void deleteOffsets(RequestContext context, OffsetDeleteRequestData request, Consumer<ApiMessage> callback) {
-        PendingRequest<OffsetDeleteResponseData> pending = new PendingRequest<>(
-                (shard, reply) -> reply.complete(runDelete(shard, context, request)),
-                error -> new OffsetDeleteResponseData()
-                        .setErrorCode(error.error().code()),
-                callback::accept);
+    void deleteOffsets(
+            RequestContext context,
+            OffsetDeleteRequestData request,
+            GroupClient client,
+            Consumer<ApiMessage> callback) {
+        Function<Errors, ApiMessage> errorResponse = error -> new OffsetDeleteResponseData().setErrorCode(error.code());
         if (request.groupId().isEmpty()) {
-            pending.fail(Errors.INVALID_GROUP_ID);
+            callback.accept(errorResponse.apply(Errors.INVALID_GROUP_ID));
         } else {
-            router.submitRequest(request.groupId(), pending);
+            DeletionOrder.submitDeletion(
+                    router,
+                    request.groupId(),
+                    client,
+                    (shard, order) -> runDelete(shard, context, request, order),
+                    errorResponse,
+                    callback);
         }
     }
 
@@ -174,12 +182,13 @@ final class OffsetCommitApi {
     }
 
     private static OffsetDeleteResponseData runDelete(
-            Shard shard, RequestContext context, OffsetDeleteRequestData request) {
+            Shard shard, RequestContext context, OffsetDeleteRequestData request, DeletionOrder order) {
         OffsetDeleteResponseData response = shard.callGroup(
                 request.groupId(),
                 machine -> machine.getStateMachine()
                         .deleteOffsets(context, request)
                         .response());
+        List<OffsetChange> removals = new ArrayList<>();
         for (OffsetDeleteResponseTopic responseTopic : response.topics()) {
             TopicMetadata topic = shard.getTopics().findTopic(Uuid.ZERO_UUID, responseTopic.name());
             List<Integer> removedIndexes = new ArrayList<>();
@@ -190,12 +199,13 @@ final class OffsetCommitApi {
                     removedIndexes.add(partition.partitionIndex());
                 }
             }
-            if (shard.getOffsets().findTopic(request.groupId(), responseTopic.name()) != null) {
-                shard.getWriter()
-                        .addOffsetChange(
-                                OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
+            TopicOffsets stored = shard.getOffsets().findTopic(request.groupId(), responseTopic.name());
+            if (stored != null && !removedIndexes.isEmpty()) {
+                order.checkRemoval(shard, stored);
+                removals.add(OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
             }
         }
+        removals.forEach(shard.getWriter()::addOffsetChange);
         return response;
     }
 

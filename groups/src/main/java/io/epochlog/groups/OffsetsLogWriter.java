@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
+import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.PacedTask;
 import java.io.ByteArrayOutputStream;
@@ -88,6 +89,10 @@ final class OffsetsLogWriter {
     void addOffsetChange(OffsetChange change) {
         encodeOffsets(change);
         offsets.applyChange(change);
+        TopicOffsets topic = offsets.findTopic(change.groupId(), change.topicName());
+        if (topic != null && !change.removal()) {
+            topic.setLastCommitNanos(loop.getMonotonicNanos());
+        }
         writeTask.requestRun();
     }
 

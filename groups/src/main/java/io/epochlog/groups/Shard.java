@@ -46,6 +46,7 @@ final class Shard {
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
     private @Nullable Timer expiryTimer;
+    private final long loadNanos;
     private boolean closed;
 
     /** A request's work on the group thread. It completes {@code reply}, now or in a later operation, or throws. */
@@ -61,6 +62,7 @@ final class Shard {
             OffsetStore offsets,
             long logSizeBytes) {
         this.thread = thread;
+        this.loadNanos = thread.getLoop().getMonotonicNanos();
         this.partitionIndex = partitionIndex;
         this.liveRecords = liveRecords;
         this.offsets = offsets;
@@ -137,6 +139,10 @@ final class Shard {
         groupIds.addAll(liveRecords.getGroupIds());
         groupIds.addAll(offsets.getGroupIds());
         return groupIds.stream().map(this::summarizeGroup).toList();
+    }
+
+    long getLoadNanos() {
+        return loadNanos;
     }
 
     TopicCatalog getTopics() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -101,15 +102,21 @@ final class ShardRouter {
                 });
     }
 
-    /** See {@link UnloadedGroups#completeListing}. */
-    void completeListing(List<ListedGroup> loadedGroups, Consumer<List<ListedGroup>> callback) {
+    /** See {@link UnloadedGroups#completeListing}. A client that would report an unloaded group twice gets an error. */
+    void completeListing(
+            List<ListedGroup> loadedGroups, boolean clientMerges, Consumer<ListGroupsResponseData> callback) {
         GroupThread startedThread = thread;
         if (startedThread == null) {
-            callback.accept(loadedGroups);
+            callback.accept(new ListGroupsResponseData().setGroups(loadedGroups));
         } else {
             startedThread.postTask(() -> {
                 List<ListedGroup> groups = startedThread.getUnloadedGroups().completeListing(loadedGroups);
-                startedThread.postToStateThread(() -> callback.accept(groups));
+                ListGroupsResponseData listing = clientMerges || groups.size() == loadedGroups.size()
+                        ? new ListGroupsResponseData().setGroups(groups)
+                        : new ListGroupsResponseData()
+                                .setGroups(loadedGroups)
+                                .setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+                startedThread.postToStateThread(() -> callback.accept(listing));
             });
         }
     }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,20 @@ class CoordinatorDisruptionTest {
         assertThat(fixture.listGroups()).extracting(ListedGroup::groupState).containsExactly("Stable");
         fixture.simulation.runForMs(2_100);
         assertThat(fixture.listGroups()).isEmpty();
+    }
+
+    /** The next leader lists the group too. */
+    @Test
+    void refusesListingOfMovedPartitionToClientThatWouldRepeatItsGroups() {
+        fixture.awaitResponse(member.joinAndSync());
+        fixture.clientMergesListings = false;
+        fixture.moveLeadershipToOtherBroker();
+        fixture.simulation.runForMs(1_000);
+
+        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
+
+        assertThat(response.groups()).isEmpty();
+        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
     private static CompletableFuture<Short> syncIfAdmitted(ClassicMember joined, JoinGroupResponseData join) {

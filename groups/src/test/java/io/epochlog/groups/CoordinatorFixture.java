@@ -65,11 +65,14 @@ final class CoordinatorFixture {
     final Map<String, TopicFilter> filtersByMemberId = new HashMap<>();
     InMemoryLeader leader;
     boolean controllerAvailable = true;
+    boolean clientMergesListings = true;
 
     /** Committed metadata that the broker applies only when it asks for a refresh. */
     final List<MetadataRecord> unappliedRecords = new ArrayList<>();
 
     private final GroupSettings settings;
+    private final GroupClient groupClient = PartialFakes.adaptTo(GroupClient.class, this);
+    private long abandonmentNanos = Long.MAX_VALUE;
     private MetadataImage image = MetadataImage.EMPTY;
     private NodeRuntime runtime;
     private GroupCoordinator coordinator;
@@ -208,7 +211,7 @@ final class CoordinatorFixture {
                 : TopicFilter.ALLOW_ALL;
         int[] responseCount = {0};
         runtime.loop()
-                .execute(() -> coordinator.handleRequest(context, decodedRequest, filter, response -> {
+                .execute(() -> coordinator.handleRequest(context, decodedRequest, filter, groupClient, response -> {
                     assertThat(++responseCount[0]).isOne();
                     callback.accept((T) copyMessage(response, api.messageType.newResponse(), version));
                 }));
@@ -227,6 +230,24 @@ final class CoordinatorFixture {
     <T> T awaitResponse(CompletableFuture<T> response) {
         simulation.runUntil(response::isDone, 60_000);
         return response.join();
+    }
+
+    /** Makes all later requests count as sent before now, by a client that has given up. */
+    void abandonRequests() {
+        abandonmentNanos = runtime.loop().getMonotonicNanos();
+        simulation.runForMs(1);
+    }
+
+    public long getConfirmationNanos() {
+        return abandonmentNanos;
+    }
+
+    public void confirmRequest(Consumer<Boolean> callback) {
+        callback.accept(false);
+    }
+
+    public boolean mergesListings() {
+        return clientMergesListings;
     }
 
     public MetadataImage getImage() {

@@ -85,7 +85,7 @@ class KnownGroupIssuesTest {
         assertPromise(client.fetchOffsets().isEmpty(), "a commit with an error has stored offset=9");
     }
 
-    /** Go clients send epoch 0 where the application sets none. */
+    /** Go clients send epoch 0 where the application sets none. Only sarama never sends a real one. */
     @Test
     @ExpectedToFail(withExceptions = PromiseViolation.class)
     void acceptsEpochZeroForTopicCreatedAfterUnrelatedDeletion() {
@@ -110,20 +110,6 @@ class KnownGroupIssuesTest {
         ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
 
         assertPromise(response.errorCode() != 0 || !response.groups().isEmpty(), "no broker has listed group=billing");
-    }
-
-    /** The next leader lists the group too, and librdkafka does not merge the brokers' responses. */
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void listsMovedGroupOnOneBrokerOnly() {
-        client.commitOffset(1, 0);
-        assertThat(fixture.listGroups()).hasSize(1);
-        fixture.moveLeadershipToOtherBroker();
-        fixture.simulation.runForMs(1_000);
-
-        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
-
-        assertPromise(response.groups().isEmpty(), "the previous leader still lists group=billing");
     }
 
     private static void assertPromise(boolean holds, String violation) {

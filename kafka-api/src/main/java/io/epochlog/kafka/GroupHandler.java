@@ -1,14 +1,19 @@
 package io.epochlog.kafka;
 
 import io.epochlog.groups.GroupService;
+import io.epochlog.kafka.common.LeaderResolver;
+import io.epochlog.kafka.metadata.OmittedBrokers;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
+import io.epochlog.kafka.session.Session;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -17,6 +22,7 @@ import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -29,8 +35,10 @@ final class GroupHandler implements RequestDecoder {
 
     private final GroupService groups;
     private final BrokerContext broker;
+    private final OmittedBrokers omittedBrokers;
 
-    GroupHandler(GroupService groups, BrokerContext broker) {
+    GroupHandler(GroupService groups, BrokerContext broker, OmittedBrokers omittedBrokers) {
+        this.omittedBrokers = omittedBrokers;
         this.broker = broker;
         this.groups = groups;
     }
@@ -61,14 +69,38 @@ final class GroupHandler implements RequestDecoder {
                 SecurityProtocol.PLAINTEXT,
                 ClientInformation.EMPTY,
                 false);
+        Session session = exchange.getSession();
+        if (request instanceof OffsetCommitRequestData commit && session.isSaramaClient()) {
+            clearDefaultEpochs(commit);
+        }
         groups.handleRequest(
-                context, request, AccessGate.createTopicFilter(broker, exchange.getSession()), response -> {
-                    if (request instanceof OffsetFetchRequestData fetch
-                            && response instanceof OffsetFetchResponseData offsets) {
-                        new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
-                    } else {
-                        exchange.sendResponse(response);
-                    }
-                });
+                context,
+                request,
+                AccessGate.createTopicFilter(broker, session),
+                session.getGroupClient(),
+                response -> sendResponse(exchange, request, response));
+    }
+
+    /** sarama takes no epochs from records, and sends 0 unless the application sets one. */
+    private static void clearDefaultEpochs(OffsetCommitRequestData commit) {
+        commit.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(partition -> partition.committedLeaderEpoch() == 0)
+                .forEach(partition -> partition.setCommittedLeaderEpoch(LeaderResolver.NO_EPOCH));
+    }
+
+    private void sendResponse(Exchange exchange, ApiMessage request, ApiMessage response) {
+        Session session = exchange.getSession();
+        if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
+            new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
+        } else if (response instanceof ListGroupsResponseData listing
+                && omittedBrokers.checkListing(session, broker.getImage())) {
+            // librdkafka reports both the error and the groups.
+            exchange.sendResponse(listing.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
+            session.closeAfterRequests();
+        } else {
+            exchange.sendResponse(response);
+            session.getGroupClient().closeIfReconnectRequired();
+        }
     }
 }

@@ -137,7 +137,7 @@ public final class TestCluster {
                 throw new AssertionError("brokerId=" + runtime.nodeId() + " reported damage");
             }
         });
-        KafkaApi api = new KafkaApi(runtime, settings, channel, replicas, store, (_, request, _, callback) -> {
+        KafkaApi api = new KafkaApi(runtime, settings, channel, replicas, store, (_, request, _, _, callback) -> {
             groupRequests.add(request);
             groupCallbacks.add(callback);
         });

@@ -48,13 +48,15 @@ public final class MetadataHandler {
 
     private final BrokerContext context;
     private final BrokerListing brokerListing;
+    private final OmittedBrokers omittedBrokers;
     private final TopicMetadataCache cache = new TopicMetadataCache();
     private final MetadataThrottle throttle;
     private final Metrics.Counter responseCounter;
     private final Metrics.Counter byteCounter;
     private final Metrics.Counter refusalCounter;
 
-    public MetadataHandler(BrokerContext context, SessionRegistry sessions) {
+    public MetadataHandler(BrokerContext context, SessionRegistry sessions, OmittedBrokers omittedBrokers) {
+        this.omittedBrokers = omittedBrokers;
         this.context = context;
         brokerListing = new BrokerListing(context.getLoop(), sessions);
         throttle = new MetadataThrottle(context.getLoop());
@@ -84,8 +86,11 @@ public final class MetadataHandler {
         boolean allTopics = request.topics() == null
                 || (exchange.getVersion() == 0 && request.topics().isEmpty());
         Consumer<Boolean> responder = imageCurrent -> {
-            ThrottledRequest throttled =
-                    new ThrottledRequest(exchange, allTopics ? null : request.topics(), imageCurrent, !imageCurrent && requiresConfirmedIds(request));
+            ThrottledRequest throttled = new ThrottledRequest(
+                    exchange,
+                    allTopics ? null : request.topics(),
+                    imageCurrent,
+                    !imageCurrent && requiresConfirmedIds(request));
             throttle.submitRequest(throttled, throttled.estimateResponseBytes());
         };
         MetadataImage image = context.getImage();
@@ -135,7 +140,9 @@ public final class MetadataHandler {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image, session));
-        for (BrokerState broker : brokerListing.listBrokers(image, session)) {
+        List<BrokerState> brokers = brokerListing.listBrokers(image, session);
+        omittedBrokers.recordResponse(session, image, brokers);
+        for (BrokerState broker : brokers) {
             Endpoint endpoint = broker.profile().kafkaEndpoint();
             response.brokers()
                     .add(new MetadataResponseBroker()
@@ -190,7 +197,10 @@ public final class MetadataHandler {
         private final boolean topicsWithheld;
 
         ThrottledRequest(
-                Exchange exchange, @Nullable List<MetadataRequestTopic> requestedTopics, boolean imageCurrent, boolean topicsWithheld) {
+                Exchange exchange,
+                @Nullable List<MetadataRequestTopic> requestedTopics,
+                boolean imageCurrent,
+                boolean topicsWithheld) {
             this.exchange = exchange;
             this.requestedTopics = requestedTopics;
             this.imageCurrent = imageCurrent;

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * a client that still waits can repeat the request on a new one, and one that gave up does not. Confined to the state thread.
  */
 public final class ChangeForwarder {
-    private static final long DISCONNECT_WAIT_MS = 2_000;
+    static final long DISCONNECT_WAIT_MS = 2_000;
 
     private final Exchange exchange;
     private final Session session;
@@ -66,17 +66,12 @@ public final class ChangeForwarder {
      * disconnects when a request times out, so such a request is executed if the connection stays open.
      */
     private boolean canAwaitDisconnect(List<Change> changes) {
-        return isKafkaPython()
+        return session.isKafkaPython()
                 && !overridesSameClient
                 && changes.stream()
                         .map(Change::request)
                         .allMatch(request -> request instanceof ControllerRequest.AlterTopicSettings
                                 || request instanceof ControllerRequest.AlterAcls);
-    }
-
-    /** Only its first connection sends ApiVersions, which has the software name. */
-    private boolean isKafkaPython() {
-        return String.valueOf(session.getClientId()).startsWith("kafka-python");
     }
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
@@ -142,7 +137,7 @@ public final class ChangeForwarder {
         }
         // The admin client of kafka-python is synchronous. After a close it discards the response, and does not
         // reconnect.
-        if (isKafkaPython()) {
+        if (session.isKafkaPython()) {
             session.renewInitialImageIndex();
         } else if (conflicting) {
             session.closeConnection();

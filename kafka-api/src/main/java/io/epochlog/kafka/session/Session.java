@@ -49,6 +49,7 @@ public final class Session implements ClientSession {
     private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>(1);
     private final AcknowledgementTimer acknowledgementTimer;
     private final DiskReadQueue diskReads;
+    private final SessionGroupClient groupClient;
 
     /** The reservation of the next request, if that is large. */
     private MemoryAccount.@Nullable Reservation admission;
@@ -67,6 +68,7 @@ public final class Session implements ClientSession {
     private boolean producer;
     private boolean javaClient;
     private boolean librdkafkaClient;
+    private boolean saramaClient;
     private boolean readingPaused;
     private boolean suspended;
     private boolean requestReceived;
@@ -90,6 +92,7 @@ public final class Session implements ClientSession {
         authentication = new Authentication(connection);
         initialImageIndex = context.controller().getImageIndexForNewConnection();
         diskReads = new DiskReadQueue(context.budget().diskReads());
+        groupClient = new SessionGroupClient(this, context.getLoop());
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueResponses);
     }
 
@@ -174,8 +177,7 @@ public final class Session implements ClientSession {
     }
 
     /** Returns the client ID of the first request. Requests that are handled in place skip theirs. */
-    @Nullable
-    String getClientId() {
+    public @Nullable String getClientId() {
         return clientId;
     }
 
@@ -193,6 +195,10 @@ public final class Session implements ClientSession {
 
     public MetadataRequestState getMetadataRequestState() {
         return metadataRequestState;
+    }
+
+    public SessionGroupClient getGroupClient() {
+        return groupClient;
     }
 
     public ConsumerState getConsumerState() {
@@ -213,7 +219,18 @@ public final class Session implements ClientSession {
         return retryTimestamps;
     }
 
+    /** Returns whether ApiVersions named sarama, or the client ID is that client's default. */
+    public boolean isSaramaClient() {
+        return saramaClient || "sarama".equals(clientId);
+    }
+
+    /** Only its first connection sends ApiVersions, which has the software name. */
+    boolean isKafkaPython() {
+        return String.valueOf(clientId).startsWith("kafka-python");
+    }
+
     public void setClientSoftwareName(String name) {
+        saramaClient = name.equals("sarama");
         retryTimestamps.setSoftwareName(name);
         librdkafkaClient = name.contains("rdkafka") || name.startsWith("confluent-kafka");
         javaClient = name.equals("apache-kafka-java");

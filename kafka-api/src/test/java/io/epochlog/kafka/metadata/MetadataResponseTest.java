@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -22,7 +23,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
-import org.apache.kafka.common.Uuid;
 
 /** Clients replace their cache with each Metadata response, so none may be incomplete. */
 class MetadataResponseTest {
@@ -72,7 +72,8 @@ class MetadataResponseTest {
         cluster.getBroker(1).channel().disconnect();
 
         assertThat(fetchTopicError(request)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
-        assertThat(fetchTopicError(request.setIncludeTopicAuthorizedOperations(false))).isEqualTo(Errors.NONE);
+        assertThat(fetchTopicError(request.setIncludeTopicAuthorizedOperations(false)))
+                .isEqualTo(Errors.NONE);
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
@@ -178,6 +179,22 @@ final class DelayedAdminRequestTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void delayedGroupDeletionKeepsLaterCommit() {
+        assertThat(deleteGroupOverOlderConnection("librdkafka", 3_000)).isEqualTo("offset=0");
+    }
+
+    @Test
+    void groupDeletionOfJavaClientOrBeforeDisconnectKeepsLaterCommit() {
+        assertThat(deleteGroupOverOlderConnection("apache-kafka-java", 60_000)).isEqualTo("offset=0");
+        assertThat(deleteGroupOverOlderConnection("kafka-python", 1_500)).isEqualTo("offset=0");
+    }
+
+    @Test
+    void groupDeletionOfClientThatStaysConnectedIsExecuted() {
+        assertThat(deleteGroupOverOlderConnection("librdkafka", 60_000)).isEqualTo("offset=-1");
+    }
+
+    /** Returns the group's offset afterwards. */
+    private String deleteGroupOverOlderConnection(String softwareName, long disconnectDelayMs) {
         int coordinatorId = IntStream.generate(() -> {
                     scenario.runForMs(1_000);
                     return scenario.connectClient(A).findCoordinatorId();
@@ -185,13 +202,19 @@ final class DelayedAdminRequestTest {
                 .limit(10)
                 .max()
                 .orElseThrow();
-        ClientSession delayedSession = scenario.getBroker(coordinatorId).node().openSession(new RecordingConnection());
+        RecordingConnection connection = new RecordingConnection();
+        Session delayedSession =
+                (Session) scenario.getBroker(coordinatorId).node().openSession(connection);
+        delayedSession.setClientSoftwareName(softwareName);
         KafkaTestClient client = scenario.connectClient(coordinatorId);
         Invariants.checkState(client.commitGroupOffset(0).equals("committed"), "the commit failed");
 
+        scenario.getBroker(coordinatorId).runtime().loop().scheduleMs(disconnectDelayMs, delayedSession::handleClose);
         sendAsKafkaPython(delayedSession, new DeleteGroupsRequestData().setGroupsNames(List.of("billing")));
+        scenario.runForMs(4_000);
 
-        assertThat(client.fetchGroupOffset()).isEqualTo("offset=0");
+        Invariants.checkState(connection.closed == delayedSession.isJavaClient(), "only a Java client must reconnect");
+        return client.fetchGroupOffset();
     }
 
     /** Returns the resulting {@code retention.ms}. */

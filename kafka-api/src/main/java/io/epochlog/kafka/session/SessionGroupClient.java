@@ -1,0 +1,56 @@
+package io.epochlog.kafka.session;
+
+import io.epochlog.groups.GroupClient;
+import io.epochlog.runtime.EventLoop;
+import java.util.function.Consumer;
+
+/**
+ * A request can have been delayed for as long as its connection has existed. A Java client that still waits repeats a refused
+ * one on a new connection. Other clients repeat none, so theirs is confirmed if no disconnect follows it.
+ */
+public final class SessionGroupClient implements GroupClient {
+    private final Session session;
+    private final EventLoop loop;
+    private long confirmationNanos;
+    private boolean reconnectRequired;
+
+    /** Runs on the network thread. */
+    SessionGroupClient(Session session, EventLoop loop) {
+        this.session = session;
+        this.loop = loop;
+        confirmationNanos = loop.getMonotonicNanos();
+    }
+
+    @Override
+    public long getConfirmationNanos() {
+        return confirmationNanos;
+    }
+
+    @Override
+    public void confirmRequest(Consumer<Boolean> callback) {
+        if (session.isJavaClient()) {
+            reconnectRequired = true;
+            callback.accept(false);
+            return;
+        }
+        long startNanos = loop.getMonotonicNanos();
+        loop.scheduleMs(ChangeForwarder.DISCONNECT_WAIT_MS, () -> {
+            if (!session.isClosed()) {
+                confirmationNanos = Math.max(confirmationNanos, startNanos);
+            }
+            callback.accept(!session.isClosed());
+        });
+    }
+
+    @Override
+    public boolean mergesListings() {
+        return session.isJavaClient() || session.isSaramaClient() || session.isKafkaPython();
+    }
+
+    /** Call after each response. */
+    public void closeIfReconnectRequired() {
+        if (reconnectRequired) {
+            session.closeConnection();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.epochlog.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.Topic;
+import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** The adaptations of group requests to particular clients. */
+class GroupHandlerTest {
+    private final TestCluster cluster = new TestCluster();
+
+    @ParameterizedTest
+    @CsvSource({"sarama, 0, -1", "sarama, 3, 3", "librdkafka, 0, 0"})
+    void passesDefaultEpochOfSaramaAsNoEpoch(String softwareName, int sentEpoch, int expectedEpoch) {
+        var partition = new OffsetCommitRequestPartition().setCommittedOffset(5).setCommittedLeaderEpoch(sentEpoch);
+        connectClient(softwareName)
+                .sendRequest(new OffsetCommitRequestData()
+                        .setTopics(List.of(new OffsetCommitRequestTopic().setPartitions(List.of(partition)))));
+        cluster.simulation.runForMs(10);
+
+        var request = (OffsetCommitRequestData) cluster.groupRequests.getLast();
+        assertThat(request.topics().getFirst().partitions().getFirst().committedLeaderEpoch())
+                .isEqualTo(expectedEpoch);
+    }
+
+    @Test
+    void failsListingsUntilLibrdkafkaKnowsReturnedCoordinator() {
+        TestClient client = connectDuringCoordinatorRestart("librdkafka");
+        assertThat(listGroups(connectClient("apache-kafka-java"))).isEqualTo(Errors.NONE);
+
+        assertThat(listGroups(client)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        cluster.simulation.runUntil(() -> client.closed, 100);
+
+        TestClient reconnected = connectClient("librdkafka");
+        reconnected.callApi(Requests.createMetadata(), MetadataResponseData.class);
+        assertThat(listGroups(reconnected)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        assertThat(listGroups(connectClient("librdkafka"))).isEqualTo(Errors.NONE);
+    }
+
+    /** Its admin client neither refreshes its brokers after an error nor survives a disconnect. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void failsListingOfKafkaPythonThatLacksReturnedCoordinator() {
+        assertThat(listGroups(connectDuringCoordinatorRestart("kafka-python")))
+                .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    private TestClient connectDuringCoordinatorRestart(String softwareName) {
+        Topic offsetsTopic = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1);
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(10);
+        TestClient client = connectClient(softwareName);
+        client.callApi(Requests.createMetadata(), MetadataResponseData.class);
+        cluster.controller.setBrokerLive(3, true);
+        cluster.moveLeader(offsetsTopic, 0, 3);
+        return client;
+    }
+
+    private TestClient connectClient(String softwareName) {
+        TestClient client = cluster.connectClient(1);
+        client.callApi(new ApiVersionsRequestData().setClientSoftwareName(softwareName), ApiVersionsResponseData.class);
+        return client;
+    }
+
+    private Errors listGroups(TestClient client) {
+        client.sendRequest(new ListGroupsRequestData());
+        cluster.simulation.runForMs(10);
+        cluster.getBroker(1)
+                .runtime()
+                .loop()
+                .execute(() -> cluster.groupCallbacks.getLast().accept(new ListGroupsResponseData()));
+        return Errors.forCode(
+                client.receiveResponse(ListGroupsResponseData.class).errorCode());
+    }
+}
