@@ -12,11 +12,20 @@ started. A consumer's lookup ignored that each forced leader truncates to the li
 a pruned one. A consumer gets the log start only after an election without a gap, and the simulator accepts that answer only
 there.
 
-**Test.** `PrunedEpochScenarioTest.forcedLeaderThatMissedManyEpochsKeepsItsCommittedRecords` and `LostLineageTest`.
+That fix still quarantined a forced leader's committed batches above its high watermark, after a recovery or 1,280 missed epochs.
+Only the start of the first missed epoch tells a committed tail from a replaced one, so two copies of it are now kept:
 
-**Cost.** Up to 10 KB of controller state for each partition with an absent replica. With a lost lineage, a forced leader now also
-quarantines committed batches above its own high watermark, which it used to keep.
+- Pruning retains the oldest 128 ancestors while a replica is out of sync. They lie inside the pruned range, where 0.3.0 ignores them.
+- Every broker stores the epoch starts of such partitions (`ObservedLineages`), and reports them after a recovery.
 
-**Attempts and remainder.** That quarantine is still open, also beyond 1,280 missed epochs, and two tests are expected to fail.
-The replica cannot tell a committed tail from a replaced one. Keeping the first missed epoch's start in the partition's state,
-which brokers persist, would tell it; that was not built.
+**Test.** The `forcedLeader...` cases of `PrunedEpochScenarioTest` and `LostLineageTest`.
+
+**Cost.** Up to 10 KB of controller state for each partition with an absent replica. Each broker has one more thread, holds up to
+100,000 entries, and rewrites one file at most once a second while such partitions change.
+
+**Attempts and remainder.** Two tests are expected to fail:
+
+- No surviving node saw the missed epochs. No fix is possible: the surviving disks are the same whether the lost replicas committed the
+  tail or replaced it, and keeping a replaced tail would serve other records at acknowledged offsets.
+- A second replica leaves over 32 epochs after the first, before the ISR is complete again, and then misses 1,024 more. An exact fix
+  needs each replica's departure epoch in the replicated state, which is a new format. Not pruning at all would break R15.

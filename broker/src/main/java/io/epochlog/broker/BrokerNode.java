@@ -55,7 +55,9 @@ public final class BrokerNode {
         BrokerNode node = new BrokerNode(runtime, settings, store);
         RepairPeers peers = new AssignedRepairPeers(runtime, node.controller, node.replicas, store.getRepairSource());
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
-        IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas);
+        ObservedLineages observedLineages = new ObservedLineages(runtime);
+        node.controller.addMetadataListener(observedLineages::applyUpdate);
+        IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas, observedLineages);
         node.store.setListener(cycle);
         store.startFileMonitors();
         cycle.register();

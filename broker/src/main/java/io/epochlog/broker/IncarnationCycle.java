@@ -22,10 +22,12 @@ final class IncarnationCycle implements StorageListener {
     private final LogStore store;
     private final ControllerClient controller;
     private final ReplicaManager replicas;
+    private final ObservedLineages observedLineages;
     private boolean registering;
     private boolean registrationDue;
 
-    IncarnationCycle(LogStore store, ControllerClient controller, ReplicaManager replicas) {
+    IncarnationCycle(LogStore store, ControllerClient controller, ReplicaManager replicas, ObservedLineages observedLineages) {
+        this.observedLineages = observedLineages;
         this.store = store;
         this.controller = controller;
         this.replicas = replicas;
@@ -59,7 +61,7 @@ final class IncarnationCycle implements StorageListener {
         UUID clusterId = Objects.requireNonNull(controller.getImage().getClusterId());
         if (Generations.extractFromIncarnation(report.walPosition().incarnation())
                 < controller.getImage().getGeneration()) {
-            LineageReporter.reportLineages(store, controller);
+            LineageReporter.reportLineages(store, observedLineages, controller);
         }
         store.beginIncarnation(clusterId, identity.incarnation(), report, () -> {
             if (registrationDue) {

@@ -1,5 +1,7 @@
 package io.epochlog.broker;
 
+import java.util.function.Function;
+import java.util.Collection;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** R16: sends the epoch histories of a broker's logs to recovered controllers, which have lost the lineages. */
+/** R16: sends a broker's epoch histories and {@link ObservedLineages} to recovered controllers, which have lost the lineages. */
 final class LineageReporter {
     private static final int MAX_ENTRIES_PER_REQUEST = 5_000;
 
@@ -25,13 +27,23 @@ final class LineageReporter {
     private LineageReporter() {}
 
     /** Call before any log is truncated. A lost request costs only precision: consumers are told an earlier divergence. */
-    static void reportLineages(LogStore store, ControllerChannel controller) {
+    static void reportLineages(LogStore store, ObservedLineages observed, ControllerChannel controller) {
+        sendEntries(
+                store.listPartitions(),
+                partitionId -> listNewestEntries(store.getOrCreateLog(partitionId).getEpochHistory()),
+                controller);
+        sendEntries(observed.listPartitions(), observed::listEntries, controller);
+    }
+
+    private static void sendEntries(
+            Collection<PartitionId> reportedIds,
+            Function<PartitionId, List<LineageEntry>> entrySource,
+            ControllerChannel controller) {
         Map<PartitionId, List<LineageEntry>> lineages = new TreeMap<>();
         int entryCount = 0;
-        for (Iterator<PartitionId> partitionIds = store.listPartitions().iterator(); partitionIds.hasNext(); ) {
+        for (Iterator<PartitionId> partitionIds = reportedIds.iterator(); partitionIds.hasNext(); ) {
             PartitionId partitionId = partitionIds.next();
-            List<LineageEntry> entries =
-                    listNewestEntries(store.getOrCreateLog(partitionId).getEpochHistory());
+            List<LineageEntry> entries = entrySource.apply(partitionId);
             lineages.put(partitionId, entries);
             entryCount += entries.size();
             if (entryCount >= MAX_ENTRIES_PER_REQUEST || !partitionIds.hasNext()) {

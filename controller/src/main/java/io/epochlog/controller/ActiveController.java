@@ -323,6 +323,9 @@ final class ActiveController {
     private static ControllerReply getLineage(WriteBatch batch, ControllerRequest.GetLineage request) {
         RequestException.requirePartition(batch.getImage(), request.partitionId());
         EpochLineage lineage = batch.getState().getLineage(request.partitionId());
+        if (request.epoch() == ControllerRequest.GetLineage.RETAINED_ANCESTORS) {
+            return new ControllerReply.Lineage(lineage.listRetainedAncestors());
+        }
         EpochLineage.PrunedRange pruned = lineage.findPrunedRange();
         return pruned != null && pruned.containsEpoch(request.epoch())
                 ? new ControllerReply.PrunedLineage(pruned.pinnedEpoch())

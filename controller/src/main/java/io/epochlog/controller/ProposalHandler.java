@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
@@ -191,22 +192,29 @@ final class ProposalHandler {
         if (!isr.equals(partition.isr())) {
             batch.addCommitCallback(() -> isrChanges.recordChange(partition, isr));
         }
-        if (start != null && batch.getImage().getFeatureVersion() >= FeatureVersion.V2) {
-            pruneLineage(batch, partitionId);
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V2) {
+            pruneLineage(batch, partitionId, start != null);
         }
         reassignments.reviewReassignment(batch, partitionId);
         elections.reconcilePartition(batch, partitionId);
     }
 
     /** An absent replica that is forced to lead needs the lineage back to its own last epoch, to keep what was committed. */
-    private void pruneLineage(WriteBatch batch, PartitionId partitionId) {
+    private void pruneLineage(WriteBatch batch, PartitionId partitionId, boolean hasNewEntry) {
         PartitionState partition = batch.getPartition(partitionId);
-        boolean allInSync =
-                partition.isr().stream().filter(batch.getImage()::isLive).count()
-                        == partition.replicas().size();
-        int keptCount = allInSync ? lineageEpochCount : ABSENT_REPLICA_LINEAGE_FACTOR * lineageEpochCount;
-        if (batch.getState().getLineage(partitionId).isPruningDue(keptCount)) {
-            batch.addRecord(new ControllerRecord.PruneLineage(partitionId, keptCount));
+        EpochLineage lineage = batch.getState().getLineage(partitionId);
+        int absentKeptCount = ABSENT_REPLICA_LINEAGE_FACTOR * lineageEpochCount;
+        if (batch.getImage().areAllReplicasInSync(partition)) {
+            // The next absence must begin within the oldest entries.
+            if ((hasNewEntry && lineage.isPruningDue(lineageEpochCount))
+                    || lineage.hasMoreUnpinnedEntriesThan(lineageEpochCount * 3 / 2)) {
+                batch.addRecord(new ControllerRecord.PruneLineage(partitionId, lineageEpochCount));
+            }
+        } else if (hasNewEntry && lineage.isPruningDue(absentKeptCount)) {
+            batch.addRecord(new ControllerRecord.PutLineage(
+                    partitionId,
+                    lineage.encodeNewestAndOldest(
+                            absentKeptCount, 2 * lineageEpochCount, partition.lastForcedEpoch())));
         }
     }
 

@@ -117,6 +117,11 @@ public final class MetadataImage {
         return broker != null && broker.live() && broker.identity().equals(member);
     }
 
+    public boolean areAllReplicasInSync(PartitionState partition) {
+        return partition.isr().size() == partition.replicas().size()
+                && partition.isr().stream().allMatch(this::isLive);
+    }
+
     /** Returns the live brokers that are marked as slow. */
     public List<Integer> listSlowBrokerIds() {
         return brokers.values().stream()

@@ -151,12 +151,37 @@ final class DivergenceLookup {
             // are the
             // consumer's too.
             completeWithEpochEnd(epoch);
-        } else {
+        } else if (forced) {
             // An uncommitted tail can conflict with records that consumers have read, but only in a forced leader.
-            // An elected one holds the committed records, also above its high watermark.
-            long limitOffset = forced ? log.getHighWatermark() : log.getLogEndOffset();
-            completeWithUnremovedEnd(PrunedEpochs.findUnremovedEnd(log, state, limitOffset), pinnedEpoch);
+            requestRetainedAncestors(state, pinnedEpoch);
+        } else {
+            completeWithUnremovedEnd(PrunedEpochs.findUnremovedEnd(log, state, log.getLogEndOffset()), pinnedEpoch);
         }
+    }
+
+    private void requestRetainedAncestors(PartitionState state, int pinnedEpoch) {
+        ControllerRequest request =
+                new ControllerRequest.GetLineage(log.getPartitionId(), ControllerRequest.GetLineage.RETAINED_ANCESTORS);
+        context.controller().sendRequest(request, 1_000, reply -> {
+            if (reply instanceof ControllerReply.Lineage(List<LineageEntry> ancestors)) {
+                completeWithUnremovedEnd(
+                        PrunedEpochs.findUnremovedEnd(log, state, findProvenEndOffset(ancestors)), pinnedEpoch);
+            } else {
+                callback.accept(null);
+            }
+        });
+    }
+
+    /** Returns the end of the prefix that is below the high watermark, or that one of {@code ancestors} continues. */
+    private long findProvenEndOffset(List<LineageEntry> ancestors) {
+        long endOffset = log.getHighWatermark();
+        for (LineageEntry entry : ancestors) {
+            LogPosition parentEnd = findEpochEnd(entry.parentEpoch());
+            if (parentEnd.epoch() == entry.parentEpoch() && !log.getEpochHistory().isEpochPruned(entry.parentEpoch())) {
+                endOffset = Math.max(endOffset, Math.min(parentEnd.offset(), entry.startOffset()));
+            }
+        }
+        return endOffset;
     }
 
     /** The history can have been pruned while the request to the controller was in flight. */

@@ -1,5 +1,9 @@
 package io.epochlog.controller.state;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
@@ -14,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed StartEpoch records of one partition, newest first, as varints: about 8 bytes per epoch. Immutable. Once
- * the lineage has been pruned, a last entry with epoch -1 encodes its {@link PrunedRange}.
+ * the lineage has been pruned, a last entry with epoch -1 encodes its {@link PrunedRange}. Entries inside that range are
+ * <em>retained</em>: they are in the ancestry of its last epoch, although their children may be missing.
  */
 public final class EpochLineage {
     static final EpochLineage EMPTY = new EpochLineage(new byte[0]);
@@ -91,6 +96,51 @@ public final class EpochLineage {
         return excessCount > 0 && excessCount % Math.ceilDiv(keptCount, 4) == 0;
     }
 
+    public boolean hasMoreUnpinnedEntriesThan(int entryCount) {
+        if (bytes.length <= entryCount * VARINTS_PER_ENTRY) {
+            return false;
+        }
+        List<LineageEntry> entries = decodeEntries();
+        PrunedRange range = findPrunedRange(entries);
+        int pinnedEpoch = range == null ? -1 : range.pinnedEpoch();
+        return entries.stream().filter(entry -> entry.epoch() > pinnedEpoch).count() > entryCount;
+    }
+
+    /** Returns the retained entries, newest first, or none unless the newest epoch is known to descend from them. */
+    public List<LineageEntry> listRetainedAncestors() {
+        List<LineageEntry> entries = decodeEntries();
+        PrunedRange range = findPrunedRange(entries);
+        if (range == null
+                || listAncestry(entries.getFirst().epoch(), Integer.MAX_VALUE).stream()
+                        .noneMatch(entry -> entry.parentEpoch() == range.lastEpoch())) {
+            return List.of();
+        }
+        return entries.stream().filter(entry -> range.containsEpoch(entry.epoch())).toList();
+    }
+
+    /** Encodes the result of {@link #pruneEntries}, plus the oldest {@code retainedCount} pruned ancestors of the newest epoch. */
+    public ByteBuffer encodeNewestAndOldest(int keptCount, int retainedCount, int lastForcedEpoch) {
+        List<LineageEntry> entries = decodeEntries();
+        SequencedSet<LineageEntry> ancestors =
+                new LinkedHashSet<>(listAncestry(entries.getFirst().epoch(), Integer.MAX_VALUE));
+        ancestors.addAll(listRetainedAncestors());
+        // The pruned range must end at an ancestor, and not at an epoch that never committed.
+        int boundaryIndex = IntStream.range(keptCount, Math.min(entries.size(), keptCount + retainedCount))
+                .filter(index -> ancestors.contains(entries.get(index)))
+                .findFirst()
+                .orElse(-1);
+        EpochLineage pruned = pruneEntries(Math.max(keptCount, boundaryIndex), lastForcedEpoch);
+        PrunedRange range = pruned.findPrunedRange();
+        List<LineageEntry> retainedEntries =
+                range == null || boundaryIndex < 0 || range.lastEpoch() != entries.get(boundaryIndex).epoch()
+                        ? List.of()
+                        : ancestors.reversed().stream()
+                                .filter(entry -> range.containsEpoch(entry.epoch()))
+                                .limit(retainedCount)
+                                .toList();
+        return Objects.requireNonNullElse(pruned.encodeWithEntries(retainedEntries), ByteBuffer.wrap(pruned.bytes));
+    }
+
     /** Returns the newest {@code keptCount} entries and the pinned ones. The newest is at or above {@code lastForcedEpoch}. */
     EpochLineage pruneEntries(int keptCount, int lastForcedEpoch) {
         List<LineageEntry> entries = decodeEntries();
@@ -110,8 +160,15 @@ public final class EpochLineage {
         return copyFrom(encodeEntries(entries));
     }
 
-    /** Returns the encoded union of this lineage and {@code entries}, or null if they add no epoch. */
+    /** Returns the encoded union of this lineage and the {@code entries} outside its pruned range, or null if they add no epoch. */
     public @Nullable ByteBuffer encodeUnion(List<LineageEntry> entries) {
+        PrunedRange range = findPrunedRange();
+        return encodeWithEntries(entries.stream()
+                .filter(entry -> range == null || !range.containsEpoch(entry.epoch()))
+                .toList());
+    }
+
+    private @Nullable ByteBuffer encodeWithEntries(List<LineageEntry> entries) {
         SortedMap<Integer, LineageEntry> entriesByEpoch = new TreeMap<>(Comparator.reverseOrder());
         decodeEntries().forEach(entry -> entriesByEpoch.put(entry.epoch(), entry));
         int knownCount = entriesByEpoch.size();

@@ -53,7 +53,13 @@ public sealed interface ControllerRequest {
 
     /** Answered with {@code Lineage} or {@code PrunedLineage}. */
     @WireTag(5)
-    record GetLineage(PartitionId partitionId, int epoch) implements ControllerRequest {}
+    record GetLineage(PartitionId partitionId, int epoch) implements ControllerRequest {
+        /**
+         * As {@code epoch}, requests the oldest ancestors of the last started epoch, which pruning retains for an absent replica.
+         * Releases up to 0.3.0 answer with no entries.
+         */
+        public static final int RETAINED_ANCESTORS = -2;
+    }
 
     /** R8: the incarnation, which must not be live, counts as having reported an empty disk. */
     @WireTag(6)

@@ -1,5 +1,9 @@
 package io.epochlog.simulator.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -28,12 +32,16 @@ final class LostLineageTest {
         });
     }
 
-    @Test
-    void forcedLeaderDropsItsUncommittedTail() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedLeaderDropsItsUncommittedTail(boolean losesObservedLineages) {
         scenario.partitionNode(A, List.of(B, C));
         scenario.sendRecords(A, 5);
         scenario.runForMs(50);
         runEpochsWithoutFirstLeader();
+        if (losesObservedLineages) {
+            restartSurvivors(true);
+        }
         recoverMetadata();
         assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(8);
 
@@ -41,12 +49,28 @@ final class LostLineageTest {
         assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedLeaderKeepsCommittedRecordsAboveItsHighWatermark(boolean restartsBrokers) {
+        scenario.commitRecords(A, 5);
+        runEpochsWithoutFirstLeader();
+        if (restartsBrokers) {
+            restartSurvivors(false);
+        }
+        recoverMetadata();
+
+        scenario.forceElection(4, A);
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(8);
+    }
+
+    /** The surviving disks equal those of {@link #forcedLeaderDropsItsUncommittedTail} without observed lineages. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void forcedLeaderKeepsCommittedRecordsAboveItsHighWatermark() {
+    void forcedLeaderKeepsCommittedRecordsIfNoSurvivorSawTheNextEpoch() {
         long endOffset = Scenario.runSetUp(() -> {
             scenario.commitRecords(A, 5);
             runEpochsWithoutFirstLeader();
+            restartSurvivors(true);
             recoverMetadata();
             scenario.forceElection(4, A);
             return scenario.getLog(A).getLogEndOffset();
@@ -54,9 +78,13 @@ final class LostLineageTest {
         assertThat(endOffset).isEqualTo(8);
     }
 
-    @Test
-    void divergenceStaysExact() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void divergenceStaysExact(boolean losesObservedLineages) {
         int consumerEpoch = runEpochsWithoutFirstLeader();
+        if (losesObservedLineages) {
+            restartSurvivors(true);
+        }
         scenario.forceElection(4, A);
         recoverMetadata();
         scenario.forceElection(5, A);
@@ -77,6 +105,25 @@ final class LostLineageTest {
         scenario.getNode(C).kill();
         scenario.startBrokers(A);
         return epoch;
+    }
+
+    private void restartSurvivors(boolean deletesObservedLineages) {
+        scenario.runForMs(2_000);
+        for (int brokerId : List.of(A, 3, 4)) {
+            if (deletesObservedLineages) {
+                deleteObservedLineages(brokerId);
+            }
+            scenario.getNode(brokerId).kill();
+            scenario.startBrokers(brokerId);
+        }
+    }
+
+    private void deleteObservedLineages(int brokerId) {
+        try {
+            scenario.getBroker(brokerId).runtime().disk().delete("metadata/lineages");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void recoverMetadata() {

@@ -217,14 +217,37 @@ final class PrunedEpochScenarioTest {
         assertThat(forceReplicaAfterEpochs(EPOCH_COUNT)).isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {EPOCH_COUNT, 3 * EPOCH_COUNT})
+    void forcedLeaderOlderThanTheLineageKeepsItsCommittedRecords(int epochCount) {
+        startWithShortLineage();
+        assertThat(forceReplicaAfterEpochs(epochCount)).isEqualTo(5);
+        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isPositive();
+    }
+
+    @Test
+    void forcedLeaderKeepsItsCommittedRecordsAfterAnEarlierAbsenceHasEnded() {
+        startWithShortLineage();
+        scenario.getNode(B).kill();
+        runEpochs(A, EPOCH_COUNT);
+        scenario.recoverBrokers(B);
+
+        assertThat(forceReplicaAfterEpochs(EPOCH_COUNT)).isEqualTo(5 + EPOCH_COUNT);
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void forcedLeaderOlderThanTheLineageKeepsItsCommittedRecords() {
-        assertThat(Scenario.runSetUp(() -> {
-                    startWithShortLineage();
-                    return forceReplicaAfterEpochs(EPOCH_COUNT);
-                }))
-                .isEqualTo(5);
+    void forcedLeaderThatLeftLongAfterAnotherReplicaKeepsItsCommittedRecords() {
+        long endOffset = Scenario.runSetUp(() -> {
+            startWithShortLineage();
+            scenario.callController(
+                    A, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, C, Scenario.D)));
+            scenario.waitUntil(() -> scenario.listIsr().size() == 4);
+            scenario.getNode(Scenario.D).kill();
+            runEpochs(A, EPOCH_COUNT);
+            return forceReplicaAfterEpochs(EPOCH_COUNT);
+        });
+        assertThat(endOffset).isEqualTo(5 + EPOCH_COUNT);
     }
 
     @Test
