@@ -14,6 +14,11 @@
 
 **Attempts and remainder.** A second tester showed that the first version missed reset connections
 (`leaderWhoseConnectionsAreResetReportsNoEndOfTheLog`).
-Still open: a leader that is cut off just as a reassignment removes it can state its old value for
-those 800 ms, and so can one under a shorter broker timeout. `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` is
-expected to fail. Confirming every Fetch would be exact, and adds that round trip always; it is left to try.
+Two more cases followed. A successor now keeps a live member in its ISR for 800 ms unless that member follows it, which covers a
+leader that is cut off as a reassignment removes it. Under a broker timeout below 1 s, the controller backdates its confirmations.
+`ConsumerHazardsTest` has both.
+
+Still open: the controller fails a running leader at once, because its peer port refuses connections or it announced its stop, while
+that leader's links to its followers are silent. `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` is expected to fail.
+Two exact fixes were rejected by reading, and not built. Waiting 800 ms for every failed leader doubles the stall of each kill.
+Confirming every Fetch adds a round trip to all reads, and 200 ms while any follower is slow.

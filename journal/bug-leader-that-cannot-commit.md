@@ -17,6 +17,7 @@ reaches too few. Once every member has had a turn, the controller delays further
 **Attempts and remainder.** With one live follower the rule stays silence, because the follower's disk is as likely the cause as
 the link.
 The first version also handed over for one missing member of two at `min.insync.replicas=3`. An independent tester (a model) showed
-that a cut-off follower then became the leader, and reads stalled for 11 s. The leader must now miss most of its followers. One cut
-link at that setting therefore still stops writes: the controller would need to know which replica reaches all others.
-`replicaThatReachesBothEndsOfACutLinkLeads` is expected to fail.
+that a cut-off follower then became the leader, and reads stalled for 11 s. The leader must now miss most of its followers. For one cut link at that setting, it
+first removes the unreached replica from the ISR and hands over 1.5 s later, so that the successor is a member that it reaches
+(`replicaThatReachesBothEndsOfACutLinkLeads`). The controller does not know of the cut link, so each return to the preferred leader
+costs another 3 s of writes.

@@ -1,4 +1,4 @@
-# Retention stops after one of two clocks was ahead (open)
+# Retention stops after one of two clocks was ahead
 
 **Found by** an independent tester (a model).
 
@@ -7,9 +7,13 @@ did not expire, even after a deletion of all earlier ones.
 
 **Cause.** With two clocks the leader stamps by the later, and a log's stamps never decrease.
 
-**Fix.** None was tried. Retention finds its offset by binary search over ascending stamps, in the cache and in the stored marks,
-so lower stamps need another search.
+**Fix.** A leader also notes when its log held each offset, by its monotonic clock, and expires what it has held for `retention.ms`
+(`ObservedAges`).
 
-**Test.** `RetentionHazardsTest.recordsExpireAgainAfterOneOfTwoClocksWasAhead` is expected to fail.
+**Test.** `RetentionHazardsTest.recordsExpireAgainAfterOneOfTwoClocksWasAhead`.
 
-**Cost.** None. Records are only kept longer.
+**Cost.** About 17 observations for each led partition with `retention.ms`.
+
+**Attempts and remainder.** The observations end with the epoch, so records are still kept longer if every epoch is shorter than
+`retention.ms`; one test is expected to fail. Stamps that may decrease need another search in every release that opens the log. A
+provisional stamp by the earlier clock would be exact, but a leader of 0.3.0 would expire records early by it.

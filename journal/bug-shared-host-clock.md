@@ -14,7 +14,18 @@
 connection, for a clock. The first version lacked that, and an independent tester (a model) showed that retention then stopped for good
 (`SharedHostRetentionTest`).
 
-**Attempts and remainder.** Still open: a broker that has heard no other host since its start stamps by its own clock. If that is
-behind and later corrected, those records expire early. Waiting for another host would stop all writes of a two-host cluster after
-a restart with one host down; a reading from the controller would be a fix. `brokerThatHasHeardNoOtherHostStampsNothingTooEarly`
-is expected to fail.
+## Stamps that no other host confirmed
+
+**Symptom.** A broker that had heard no other host since its start stamped by its own clock. If that was behind and later corrected,
+those records expired early. So did the first records after a suspension, which stops the monotonic clock that the readings refer to.
+
+**Fix.** Such a stamp is marked as provisional in its last digit, which every format already stores and copies. Nothing expires by it:
+the batch waits for a later confirmed stamp, or for its [observed age](bug-retention-after-clock-error.md).
+
+**Test.** `SharedHostRetentionTest`. Its check of the expiry, after restarts and under another leader, replaces an expected failure of
+`MedianClockTest` that checked the stamp's value.
+
+**Cost.** Three clock readings for each append. If a log ends in provisional stamps, each new epoch restarts those batches' retention.
+
+**Attempts.** Rejected by reading: waiting for another host stops all writes of a two-host cluster after a restart with one host down.
+A reading from the controller needs a new message, and the controller can share the host.

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -155,7 +156,10 @@ final class BrokerSession {
             inbox.clearMessages();
             pushDeltas();
         }
-        sendMessage(new ControllerMessage.HeartbeatAck(heartbeat.sentMs(), image.getIndex()));
+        // R10: the confirmation must end before this broker can time out.
+        long maxValidityMs = controller.getSettings().failureDetection().sessionTimeoutMs() * 4 / 5;
+        long confirmedMs = heartbeat.sentMs() - Math.max(0, ControllerChannel.RECENT_CONFIRMATION_MS - maxValidityMs);
+        sendMessage(new ControllerMessage.HeartbeatAck(confirmedMs, image.getIndex()));
     }
 
     private void handleFollowerReport(FollowerReport report) {

@@ -231,7 +231,7 @@ final class AppendQueue {
     private void writeBatch(ByteBuffer batch, long nowMs) {
         PartitionLog log = leader.getLog();
         BatchHeader.assignPosition(batch, batch.position(), log.getLogEndOffset(), leader.getEpoch());
-        log.append(batch, context.getAppendTimeMs());
+        log.append(batch, context.medianClock().createStampMs(log));
         context.metrics().appendedRecords.add(BatchHeader.getOffsetCount(batch, batch.position()));
         leader.handleAppend(batch.remaining(), nowMs);
     }

@@ -9,11 +9,15 @@ final class FollowerProgress {
     /** A follower that makes the log end durable within this time keeps up. */
     private static final long KEEPING_UP_MS = 250;
 
+    /** A slower follower keeps up once it has been as fast as a member must be for this long. */
+    private static final long STEADY_PERIOD_MS = 5_000;
+
     private static final int BACKPRESSURE_TIMEOUT_FACTOR = 3;
     private static final long NO_LAG_TARGET = -1;
 
     private final BrokerIncarnation identity;
     private final int leaderEpoch;
+    private final long stallTimeoutMs;
     private @Nullable Subscription subscription;
     private long detachedContactMs;
     private int durableEpoch = LogPosition.EMPTY.epoch();
@@ -25,6 +29,7 @@ final class FollowerProgress {
     private long lagTargetMs;
     private long lastProgressMs;
     private boolean keepingUp;
+    private long steadySinceMs = Long.MAX_VALUE;
     private long rejoinMs;
 
     /** Whether the metadata lists it in the ISR. */
@@ -42,7 +47,8 @@ final class FollowerProgress {
     /** Whether the last review kept it out of the ISR because it is slow. It keeps replicating. */
     boolean excluded;
 
-    FollowerProgress(BrokerIncarnation identity, int leaderEpoch, long nowMs) {
+    FollowerProgress(BrokerIncarnation identity, int leaderEpoch, long stallTimeoutMs, long nowMs) {
+        this.stallTimeoutMs = stallTimeoutMs;
         this.leaderEpoch = leaderEpoch;
         this.identity = identity;
         detachedContactMs = nowMs;
@@ -95,8 +101,8 @@ final class FollowerProgress {
                 && subscription.getSession().getScheduler().isLiveCreditExhausted();
     }
 
-    boolean isKeepingUp() {
-        return keepingUp;
+    boolean isKeepingUp(long nowMs) {
+        return keepingUp || (nowMs - STEADY_PERIOD_MS >= steadySinceMs && getLagMs(nowMs) <= stallTimeoutMs);
     }
 
     void attachSubscription(Subscription newSubscription) {
@@ -126,6 +132,7 @@ final class FollowerProgress {
         }
         if (isBehind() && durableEpoch == leaderEpoch && durableOffset >= lagTargetOffset) {
             keepingUp = nowMs - lagTargetMs <= KEEPING_UP_MS;
+            steadySinceMs = nowMs - lagTargetMs <= stallTimeoutMs ? Math.min(steadySinceMs, nowMs) : Long.MAX_VALUE;
             lagTargetOffset = durableOffset == leaderEndOffset ? NO_LAG_TARGET : leaderEndOffset;
             lagTargetMs = nowMs;
         }
@@ -161,6 +168,7 @@ final class FollowerProgress {
     void delayRejoin(long untilMs) {
         rejoinMs = untilMs;
         keepingUp = false;
+        steadySinceMs = Long.MAX_VALUE;
     }
 
     boolean mayRejoin(long nowMs) {

@@ -1,5 +1,7 @@
 package io.epochlog.replication;
 
+import java.util.function.IntPredicate;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
@@ -23,8 +25,11 @@ final class InSyncSet {
     private final PartitionLog log;
     private final List<FollowerProgress> followers = new ArrayList<>(2);
     private final int epoch;
+    private final long electionMs;
+    private long cutLinkDeadlineMs = Long.MAX_VALUE;
     private PartitionState state;
     private boolean handOverExpected;
+    private boolean removalDeferred;
     private boolean leaderOverloaded;
     private int minInSyncCount = MIN_RECORDED_COUNT;
 
@@ -36,6 +41,7 @@ final class InSyncSet {
         this.log = log;
         this.state = state;
         epoch = state.epoch();
+        electionMs = context.clock().getActiveMs();
     }
 
     void applyState(PartitionState newState) {
@@ -135,7 +141,7 @@ final class InSyncSet {
                 return false;
             }
         }
-        return proposalVersion == NO_PROPOSAL;
+        return proposalVersion == NO_PROPOSAL && !removalDeferred;
     }
 
     /** Returns whether the ISR is settled except for appends of the last tick, for which no timeout is near. */
@@ -149,7 +155,7 @@ final class InSyncSet {
                 return false;
             }
         }
-        return proposalVersion == NO_PROPOSAL;
+        return proposalVersion == NO_PROPOSAL && !removalDeferred;
     }
 
     FollowerProgress attachFollower(BrokerIncarnation identity, Subscription subscription) {
@@ -197,6 +203,7 @@ final class InSyncSet {
         followers.forEach(follower -> reviewHealth(follower, nowMs, leaderOverloaded));
         boolean unavailable = countHealthyMembers() < minInSyncCount;
         boolean reassigned = isReassignmentCaughtUp();
+        removalDeferred = false;
         List<BrokerIncarnation> members = new ArrayList<>(List.of(context.identity()));
         for (FollowerProgress follower : followers) {
             List<Integer> assignment = reassigned ? state.targetReplicas() : state.replicas();
@@ -209,9 +216,12 @@ final class InSyncSet {
                     && holdsEpochStart(follower)
                     && (unavailable || follower.mayRejoin(nowMs));
             boolean caughtUp = candidate && follower.getDurablePosition().offset() >= log.getHighWatermark();
-            follower.joining = candidate && (caughtUp || follower.isKeepingUp());
+            follower.joining = candidate && (caughtUp || follower.isKeepingUp(nowMs));
             if (caughtUp || (eligible && follower.recorded)) {
                 members.add(follower.getIdentity());
+            } else if (mayStillLead(follower, nowMs)) {
+                members.add(follower.getIdentity());
+                removalDeferred = true;
             }
         }
         handOverExpected = members.size() < minInSyncCount
@@ -229,6 +239,33 @@ final class InSyncSet {
             submitProposal(
                     new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members));
         }
+    }
+
+    /**
+     * Asks for another leader while writes need live replicas that have no session with this broker. Those have left the ISR by
+     * then, so the successor is a member that this leader reaches, and reads continue if it does no better.
+     */
+    void reviewCutLinks(IntPredicate hasSession) {
+        long nowMs = context.clock().getActiveMs();
+        int memberCount = countHealthyMembers();
+        if (memberCount >= minInSyncCount
+                || memberCount < state.isr().size()
+                || memberCount + countUnreachedLiveReplicas(hasSession) < minInSyncCount) {
+            cutLinkDeadlineMs = Long.MAX_VALUE;
+            return;
+        }
+        cutLinkDeadlineMs = Math.min(cutLinkDeadlineMs, nowMs + context.settings().stallTimeoutMs() * 3 / 2);
+        if (nowMs >= cutLinkDeadlineMs) {
+            context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch(), false));
+        }
+    }
+
+    private long countUnreachedLiveReplicas(IntPredicate hasSession) {
+        return state.replicas().stream()
+                .filter(brokerId -> state.findIsrMember(brokerId) == null && !hasSession.test(brokerId))
+                .map(context.controller().getImage()::findBroker)
+                .filter(broker -> broker != null && broker.live())
+                .count();
     }
 
     void close() {
@@ -249,6 +286,14 @@ final class InSyncSet {
         if (stalled && follower.isRequired()) {
             follower.delayRejoin(nowMs + REJOIN_DELAY_MS);
         }
+    }
+
+    /** R10: a live member that has not followed this epoch may be the previous leader, and still state its high watermark. */
+    private boolean mayStillLead(FollowerProgress follower, long nowMs) {
+        return follower.recorded
+                && nowMs - electionMs < ControllerChannel.RECENT_CONFIRMATION_MS
+                && follower.getSubscription() == null
+                && context.controller().getImage().isLive(follower.getIdentity());
     }
 
     /** A reassignment completes only with all its targets in the ISR, so they are exempt. */
@@ -356,7 +401,7 @@ final class InSyncSet {
             }
         }
         long nowMs = context.clock().getActiveMs();
-        FollowerProgress follower = new FollowerProgress(identity, epoch, nowMs);
+        FollowerProgress follower = new FollowerProgress(identity, epoch, context.settings().stallTimeoutMs(), nowMs);
         if (log.getEndPosition().epoch() == state.epoch()) {
             follower.recordLeaderEnd(log.getLogEndOffset(), nowMs);
         }

@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
@@ -29,9 +30,6 @@ final class Leader implements Role, PartitionLeader {
     /** Metadata usually follows a follower's news within this time, and lets the refusals name the new leader. */
     private static final long FENCING_DELAY_MS = 20;
 
-    /** Less than the default silence after which the controller fails a broker. */
-    private static final long RECENT_CONFIRMATION_MS = 800;
-
     private static final long EPOCH_REQUEST_INTERVAL_MS = 1_000;
     private static final long REPAIR_TIMEOUT_MS = 5_000;
     private static final LeaderListener[] NO_LISTENERS = {};
@@ -58,6 +56,7 @@ final class Leader implements Role, PartitionLeader {
     private long minLogStartOffset;
     private OffsetGaps gaps = OffsetGaps.NONE;
     private long nextEpochRequestMs;
+    private long lastAppendMs;
     private long repairDeadlineMs = Long.MAX_VALUE;
     private boolean started;
     private boolean epochCommitted;
@@ -77,6 +76,7 @@ final class Leader implements Role, PartitionLeader {
         logStartBarrier = log.getLogEndOffset();
         minLogStartOffset = state.minLogStartOffset();
         nextEpochRequestMs = context.clock().getActiveMs() + EPOCH_REQUEST_INTERVAL_MS;
+        lastAppendMs = context.clock().getActiveMs();
         log.setDurabilityListener(this::advanceHighWatermark);
     }
 
@@ -118,7 +118,7 @@ final class Leader implements Role, PartitionLeader {
     @Override
     public boolean isRecentlyConfirmed() {
         return context.getLoop().getMonotonicMs() - context.controller().getLastConfirmationMs()
-                        < RECENT_CONFIRMATION_MS
+                        < ControllerChannel.RECENT_CONFIRMATION_MS
                 && isr.areMembersConnected();
     }
 
@@ -348,12 +348,18 @@ final class Leader implements Role, PartitionLeader {
     void fillOffsetGap() {
         if (log.getLogEndOffset() < gaps.getMinRecordOffset()) {
             ByteBuffer batches = GapBatches.createBatches(log.getLogEndOffset(), gaps.getMinRecordOffset(), epoch);
-            log.append(batches, context.getAppendTimeMs());
+            log.append(batches, context.medianClock().createStampMs(log));
             handleAppend(batches.remaining(), context.clock().getActiveMs());
         }
     }
 
+    /** Returns a lower bound of the age of the last batch. */
+    long getIdleMs() {
+        return context.clock().getActiveMs() - lastAppendMs;
+    }
+
     void handleAppend(int sizeBytes, long nowMs) {
+        lastAppendMs = nowMs;
         isr.announceAppend(sizeBytes, nowMs);
     }
 
@@ -416,7 +422,7 @@ final class Leader implements Role, PartitionLeader {
                 && context.store().getWalStallMs() >= context.settings().stallTimeoutMs() / 2) {
             appends.requestHandOver();
         }
-        if (!ended && epochCommitted && isr.isSteady(nowMs)) {
+        if (!ended && epochCommitted && isr.isSteady(nowMs) && hasEnoughReplicas()) {
             reviewRequests();
         } else {
             reviewTimeouts();
@@ -430,6 +436,7 @@ final class Leader implements Role, PartitionLeader {
         }
         if (started) {
             isr.reviewMembers(minInSyncCount, leaderSet.isOverloaded());
+            isr.reviewCutLinks(leaderSet::hasSession);
             advanceHighWatermark();
         } else {
             isr.proposeEpochStart();
@@ -440,7 +447,7 @@ final class Leader implements Role, PartitionLeader {
     private void reviewRequests() {
         reviewConfirmation();
         appends.failOverdue();
-        setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled()));
+        setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
     }
 
     private void lookUpDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {

@@ -198,6 +198,10 @@ final class LeaderSet {
                 || (session != null && session.getFollower().incarnation() > follower.incarnation());
     }
 
+    boolean hasSession(int brokerId) {
+        return sessions.containsKey(brokerId);
+    }
+
     void addSession(LeaderSession session) {
         LeaderSession previous = sessions.put(session.getFollower().brokerId(), session);
         if (previous != null) {

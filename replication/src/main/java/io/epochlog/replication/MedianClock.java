@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.storage.PartitionLog;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
@@ -17,10 +18,15 @@ import java.util.function.Supplier;
  * and of the hosts that it replicates with, so that one wrong clock neither deletes records early nor keeps them. Of
  * an even number of clocks it stamps by the higher middle one and expires by the lower, so that doubt only keeps
  * records longer. Brokers on one host share a clock, and count once. Confined to the state thread.
+ *
+ * <p>A stamp that no other host's reading confirms is <em>provisional</em>: it may be too early, so nothing expires by it.
  */
 final class MedianClock {
     /** Equal stamps form runs, which cost one replication entry and one WAL entry each. */
     private static final long STAMP_RESOLUTION_MS = 100;
+
+    /** A provisional stamp exceeds a multiple of the resolution by this, so every copy of the stamp carries the mark. */
+    private static final long PROVISIONAL_REMAINDER_MS = 1;
 
     /** Covers the truncation to milliseconds of the readings that a sample combines. */
     private static final long ROUNDING_ERROR_MS = 5;
@@ -38,12 +44,19 @@ final class MedianClock {
     private long lastSameHostContactMs = Long.MIN_VALUE / 2;
     private boolean ready;
     private ClockOffset median;
+    private ClockOffset localOffset;
+    private long lastForwardJumpMs = Long.MIN_VALUE / 2;
 
     MedianClock(EventLoop loop, int localBrokerId, Supplier<MetadataImage> imageSource) {
         this.loop = loop;
         this.localBrokerId = localBrokerId;
         this.imageSource = imageSource;
-        median = readLocalOffset();
+        localOffset = readLocalOffset();
+        median = localOffset;
+    }
+
+    static boolean isProvisional(long stampMs) {
+        return stampMs % STAMP_RESOLUTION_MS == PROVISIONAL_REMAINDER_MS;
     }
 
     /** Returns whether a peer has been heard. Appends wait for that, since a stamp from one clock can be too early. */
@@ -51,10 +64,32 @@ final class MedianClock {
         return ready;
     }
 
-    /** Returns the stamp for batches that are appended now, which is not before the true time. */
+    /** Returns a time that is not before the true time, unless stamps are provisional. */
     long getAppendTimeMs() {
-        long timeMs = loop.getMonotonicMs() + median.upperMs() + ROUNDING_ERROR_MS;
-        return Math.ceilDiv(timeMs, STAMP_RESOLUTION_MS) * STAMP_RESOLUTION_MS;
+        return roundUpMs(loop.getMonotonicMs() + median.upperMs() + ROUNDING_ERROR_MS);
+    }
+
+    /** Returns the stamp for batches that are appended to {@code log} now. */
+    long createStampMs(PartitionLog log) {
+        return isConfirmed() ? getAppendTimeMs() : adaptStampMs(getAppendTimeMs() + PROVISIONAL_REMAINDER_MS, log);
+    }
+
+    /** Raises a provisional stamp to the last one of {@code log}, which would otherwise do that and remove the mark. */
+    static long adaptStampMs(long stampMs, PartitionLog log) {
+        if (!isProvisional(stampMs)) {
+            return stampMs;
+        }
+        long minStampMs = Math.max(stampMs, log.findLastAppendTimeMs(Long.MAX_VALUE));
+        return roundUpMs(minStampMs - PROVISIONAL_REMAINDER_MS) + PROVISIONAL_REMAINDER_MS;
+    }
+
+    /**
+     * Returns whether another host has been heard since the start, and all readings from before the local clock last jumped
+     * forward have expired. That jump may be a suspension, which stops the monotonic clock and so leaves those readings behind.
+     */
+    boolean isConfirmed() {
+        return lastPeerContactMs - lastForwardJumpMs > SAMPLE_EXPIRY_MS + 2 * ReplicationSettings.TICK_INTERVAL_MS
+                && !hasJumpedForward(readLocalOffset());
     }
 
     /** Returns a time that is not after the true time, or nothing while no peer confirms this broker's clock. */
@@ -99,9 +134,14 @@ final class MedianClock {
 
     /** Runs on each tick, so that an append only reads the result. */
     void updateMedian() {
+        ClockOffset newLocalOffset = readLocalOffset();
+        if (hasJumpedForward(newLocalOffset)) {
+            lastForwardJumpMs = loop.getMonotonicMs();
+        }
+        localOffset = newLocalOffset;
         samplesByBrokerId.values().removeIf(this::isExpired);
         Map<String, List<ClockOffset>> offsetsByHost = new HashMap<>();
-        offsetsByHost.put(getHostName(localBrokerId), new ArrayList<>(List.of(readLocalOffset())));
+        offsetsByHost.put(getHostName(localBrokerId), new ArrayList<>(List.of(localOffset)));
         samplesByBrokerId.forEach((brokerId, sample) -> offsetsByHost
                 .computeIfAbsent(getHostName(brokerId), _ -> new ArrayList<>())
                 .add(sample.offset()));
@@ -130,6 +170,14 @@ final class MedianClock {
     /** Samples age only while some other host is heard, so an isolated leader never stamps by its own clock alone. */
     private boolean isExpired(Sample sample) {
         return lastPeerContactMs - sample.arrivalMs() > SAMPLE_EXPIRY_MS;
+    }
+
+    private boolean hasJumpedForward(ClockOffset newLocalOffset) {
+        return newLocalOffset.lowerMs() - localOffset.upperMs() > STAMP_RESOLUTION_MS;
+    }
+
+    private static long roundUpMs(long timeMs) {
+        return Math.ceilDiv(timeMs, STAMP_RESOLUTION_MS) * STAMP_RESOLUTION_MS;
     }
 
     private ClockOffset readLocalOffset() {

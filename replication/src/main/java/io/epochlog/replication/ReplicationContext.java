@@ -36,7 +36,7 @@ record ReplicationContext(
         return topic != null && topic.isInternal();
     }
 
-    /** R11: returns the stamp for batches that are appended now. */
+    /** R11: returns the time against which record timestamps are validated. */
     long getAppendTimeMs() {
         return medianClock.getAppendTimeMs();
     }

@@ -1,12 +1,14 @@
 package io.epochlog.replication;
 
+import io.epochlog.storage.PartitionLog;
+import java.util.Objects;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.storage.GapBatches;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * R11: expires the records of a broker's leaders. A broker that was cut off or paused has outdated settings, and its
@@ -16,7 +18,7 @@ import java.util.Set;
 final class RetentionTask {
     private final ReplicationContext context;
     private final MetadataRefresher refresher;
-    private final Set<Leader> leaders = new LinkedHashSet<>();
+    private final Map<Leader, ObservedAges> leaders = new LinkedHashMap<>();
     private boolean confirming;
 
     RetentionTask(ReplicationContext context, MetadataRefresher refresher) {
@@ -27,7 +29,7 @@ final class RetentionTask {
     /** Sets whether the leader's topic has a retention limit. Other leaders cost nothing. */
     void setEnabled(Leader leader, boolean enabled) {
         if (enabled) {
-            leaders.add(leader);
+            leaders.computeIfAbsent(leader, _ -> new ObservedAges());
         } else {
             leaders.remove(leader);
         }
@@ -57,18 +59,31 @@ final class RetentionTask {
     private List<Expiry> listDueExpiries() {
         OptionalLong nowMs = context.medianClock().findExpiryTimeMs();
         List<Expiry> expiries = new ArrayList<>();
-        for (Leader leader : leaders) {
+        for (Leader leader : leaders.keySet()) {
             if (leader.isEpochCommitted()) {
                 TopicConfig config = leader.getConfig();
-                long retentionMs = nowMs.isPresent() ? config.getRetentionMs() : -1;
-                long offset =
-                        leader.getLog().findRetentionOffset(nowMs.orElse(0), retentionMs, computeRetainedBytes(leader));
+                long offset = leader.getLog().findRetentionOffset(0, -1, computeRetainedBytes(leader));
+                if (nowMs.isPresent() && config.getRetentionMs() >= 0) {
+                    offset = Math.max(offset, findOffsetDueByAge(leader, nowMs.getAsLong(), config.getRetentionMs()));
+                }
                 if (offset > leader.getLog().getLogStartOffset()) {
                     expiries.add(new Expiry(leader, config, offset));
                 }
             }
         }
         return expiries;
+    }
+
+    private long findOffsetDueByAge(Leader leader, long nowMs, long retentionMs) {
+        PartitionLog log = leader.getLog();
+        long stampedOffset = MedianClock.isProvisional(log.findLastAppendTimeMs(nowMs - retentionMs))
+                ? 0
+                : log.findRetentionOffset(nowMs, retentionMs, -1);
+        long observedOffset = Objects.requireNonNull(leaders.get(leader))
+                .updateDueOffset(log.getHighWatermark(), leader.getIdleMs(), context.getLoop().getMonotonicMs(), nowMs, retentionMs);
+        // The log keeps its start while a follower copies the snapshot there.
+        long maxOffset = log.findRetentionOffset(Long.MAX_VALUE, 0, -1);
+        return Math.max(stampedOffset, Math.min(observedOffset, maxOffset));
     }
 
     /** Returns {@code retention.bytes} plus the size of the log's gap batches, which hold no records, or -1 for no limit. */

@@ -175,6 +175,10 @@ final class LogState {
         return Math.clamp(limit.offset(), logStartOffset, highWatermark);
     }
 
+    long findLastAppendTimeMs(long maxTimeMs) {
+        return findLastMark(mark -> mark.appendTimeMs() <= maxTimeMs).appendTimeMs();
+    }
+
     /** Returns whether a checkpoint could delete a segment. */
     boolean hasExpiredSegment() {
         return !storedLog.segments().isEmpty()

@@ -105,6 +105,9 @@ public interface PartitionLog {
      */
     long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes);
 
+    /** Returns the last stamp up to {@code maxTimeMs} after which {@link #findRetentionOffset} can end, or else the earliest one. */
+    long findLastAppendTimeMs(long maxTimeMs);
+
     /**
      * Sets {@code run} to the batches that {@link #readCached} would return, up to the first with another append time.
      * Returns false if they are not in memory. {@link #copyCached} also accepts the size of a run.

@@ -203,6 +203,11 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public long findLastAppendTimeMs(long maxTimeMs) {
+        return log.findLastAppendTimeMs(maxTimeMs);
+    }
+
+    @Override
     public boolean findCachedRun(long offset, long endOffset, int maxBytes, CachedRun run) {
         checkReadRange(offset, endOffset);
         return log.getCachedBatches().findRun(journal.getCache().getView(), offset, endOffset, maxBytes, run);

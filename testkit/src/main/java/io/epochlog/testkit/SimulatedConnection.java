@@ -190,7 +190,7 @@ final class SimulatedConnection implements PeerConnection {
             long transferNanos = network.computeTransferNanos(message == null ? 0 : message.remaining());
             transferEndNanos = Math.max(transferEndNanos, simulation.getNowNanos()) + transferNanos;
             long delayNanos =
-                    network.drawDelayNanos() + network.drawRetransmissionNanos(getLocalNodeId(), remoteNodeId);
+                    network.drawDelayNanos() + network.getLinkDelayNanos(getLocalNodeId(), remoteNodeId) + network.drawRetransmissionNanos(getLocalNodeId(), remoteNodeId);
             inFlight.add(new Segment(transferEndNanos + delayNanos, transferNanos, message));
             scheduleDelivery();
         }

@@ -31,6 +31,7 @@ public final class SimulatedNetwork {
     private final Map<Link, Double> corruptionRates = new HashMap<>();
     private final Map<Integer, Double> lossRates = new HashMap<>();
     private final Map<Integer, Integer> maxMessageBytes = new HashMap<>();
+    private final Map<Link, Long> linkDelaysNanos = new HashMap<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
     private long bytesPerSecond = Long.MAX_VALUE;
@@ -45,6 +46,11 @@ public final class SimulatedNetwork {
     public void setDelayNanos(long minDelayNanos, long maxDelayNanos) {
         this.minDelayNanos = minDelayNanos;
         this.maxDelayNanos = maxDelayNanos;
+    }
+
+    /** Adds {@code delayNanos} to each message that {@code sourceId} sends to {@code targetId}. */
+    public void setLinkDelayNanos(int sourceId, int targetId, long delayNanos) {
+        linkDelaysNanos.put(new Link(sourceId, targetId), delayNanos);
     }
 
     /** Limits each direction of each connection, so that a large message delays those behind it. */
@@ -166,6 +172,10 @@ public final class SimulatedNetwork {
 
     long drawDelayNanos() {
         return random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    long getLinkDelayNanos(int sourceId, int targetId) {
+        return linkDelaysNanos.isEmpty() ? 0 : linkDelaysNanos.getOrDefault(new Link(sourceId, targetId), 0L);
     }
 
     long drawRetransmissionNanos(int sourceId, int targetId) {

@@ -57,6 +57,7 @@ public sealed interface ControllerMessage {
         }
     }
 
+    /** {@code sentMs} is that of the heartbeat, or earlier if the broker timeout is below 1 s. */
     @WireTag(4)
     record HeartbeatAck(long sentMs, long imageIndex) implements ControllerMessage {}
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A broker's link to the controllers. All calls and callbacks happen on the state thread, never nested. */
 public interface ControllerChannel {
+    /** R10: for this long after {@link #getLastConfirmationMs}, a leader answers Fetch without confirming its leadership. */
+    long RECENT_CONFIRMATION_MS = 800;
+
     /** Returns the latest applied image. Its index never decreases. */
     MetadataImage getImage();
 

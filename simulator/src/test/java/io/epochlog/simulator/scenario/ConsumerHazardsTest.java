@@ -1,5 +1,8 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.controller.ControllerSettings;
+import io.epochlog.simulator.NodeSettings;
+import java.util.Map;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -153,11 +156,41 @@ final class ConsumerHazardsTest {
     void failedLeaderReportsNoEndOfTheLog() {
         ClusterScenario scenario = new ClusterScenario();
         scenario.commitRecords(A, 10);
-        scenario.partitionNode(A, scenario.cluster.listNodeIds());
-        scenario.awaitLeader(2, B);
-        scenario.commitRecords(B, 1);
-        assertThat(scenario.connectClient(A).fetchRecords(10, -1))
-                .isIn("NOT_LEADER_OR_FOLLOWER", KafkaTestClient.DISCONNECTED);
+        assertReplacedLeaderRefusesFetch(scenario);
+    }
+
+    @Test
+    void leaderThatIsCutOffAsAReassignmentRemovesItReportsNoEndOfTheLog() {
+        ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
+        scenario.commitRecords(A, 10);
+        scenario.cluster.sendRequest(
+                B, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(B, C, Scenario.D)), _ -> {});
+        scenario.waitUntil(() -> scenario.listIsr().size() == 4);
+        assertReplacedLeaderRefusesFetch(scenario);
+    }
+
+    @Test
+    void leaderThatFailsByAShortTimeoutReportsNoEndOfTheLog() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        ControllerSettings defaults = base.controller();
+        ControllerSettings controller = new ControllerSettings(
+                new ControllerSettings.FailureDetection(50, 300, 1_500, 1_500, 200),
+                defaults.leaderBalance(),
+                defaults.distribution(),
+                defaults.recoveryWaitMs(),
+                defaults.walPositionIntervalMs(),
+                defaults.peerLimit(),
+                defaults.batchRecordLimit(),
+                defaults.initialFeatureVersion(),
+                defaults.limits());
+        ClusterScenario scenario = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(base.storage(), base.replication(), base.kafkaApi(), controller, base.raft()),
+                Map.of());
+        scenario.runForMs(5_000);
+        scenario.commitRecords(A, 10);
+        assertReplacedLeaderRefusesFetch(scenario);
     }
 
     @Test
@@ -181,6 +214,14 @@ final class ConsumerHazardsTest {
     @Test
     void leaderWhoseConnectionsAreResetReportsNoEndOfTheLog() {
         assertThat(fetchFromReplacedLeader(true)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+    }
+
+    private static void assertReplacedLeaderRefusesFetch(ClusterScenario scenario) {
+        scenario.partitionNode(A, scenario.cluster.listNodeIds());
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 1);
+        assertThat(scenario.connectClient(A).fetchRecords(10, -1))
+                .isIn("NOT_LEADER_OR_FOLLOWER", KafkaTestClient.DISCONNECTED);
     }
 
     private static ScriptedScenario startUncommittedEpoch(long highWatermark) {

@@ -200,15 +200,13 @@ final class PartialFailureTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void replicaThatReachesBothEndsOfACutLinkLeads() {
-        int leaderId = Scenario.runSetUp(() -> {
-            ClusterScenario scenario = createScenarioWithMinInSync(ASSIGNMENT);
-            scenario.partitionNode(A, List.of(B));
-            scenario.runForMs(P5_LIMIT_MS);
-            return scenario.getLeaderId();
-        });
-        assertThat(leaderId).isEqualTo(C);
+        ClusterScenario scenario = createScenarioWithMinInSync(ASSIGNMENT);
+        scenario.partitionNode(A, List.of(B));
+        scenario.runForMs(P5_LIMIT_MS);
+
+        assertThat(scenario.getLeaderId()).isEqualTo(C);
+        scenario.commitRecords(C, 1);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.scenario;
 
+import java.util.Objects;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -168,23 +169,38 @@ final class RetentionHazardsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void recordsExpireAgainAfterOneOfTwoClocksWasAhead() {
+        commitWithLateStamp(1_000);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        assertThat(scenario.connectClient(A).deleteRecords(10)).isEqualTo("logStartOffset=10");
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(5_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(20L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void recordsWithLateStampsExpireAlthoughEveryEpochIsShorterThanTheRetention() {
         List<Long> logStarts = Scenario.runSetUp(() -> {
-            setRetention(A, 1_000);
-            scenario.getNode(C).kill();
-            scenario.getNode(B).shiftWallClock(DAY_MS);
-            scenario.runForMs(4_000);
-            scenario.commitRecords(A, 10);
-            scenario.getNode(B).shiftWallClock(-DAY_MS);
-            scenario.recoverBrokers(C);
-            scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
-            assertThat(scenario.connectClient(A).deleteRecords(10)).isEqualTo("logStartOffset=10");
-            scenario.commitRecords(A, 10);
-            scenario.runForMs(5_000);
+            commitWithLateStamp(RETENTION_MS);
+            for (int epochCount = 0; epochCount < 4; epochCount++) {
+                scenario.runForMs(RETENTION_MS / 2);
+                Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID)).requestNextEpoch();
+            }
             return listLogStarts(A, B, C);
         });
-        assertThat(logStarts).containsOnly(20L);
+        assertThat(logStarts).containsOnly(10L);
+    }
+
+    private void commitWithLateStamp(long retentionMs) {
+        setRetention(A, retentionMs);
+        scenario.getNode(C).kill();
+        scenario.getNode(B).shiftWallClock(DAY_MS);
+        scenario.runForMs(4_000);
+        scenario.commitRecords(A, 10);
+        scenario.getNode(B).shiftWallClock(-DAY_MS);
+        scenario.recoverBrokers(C);
     }
 
     private void assertExpiryAfterRetention(Integer... brokerIds) {

@@ -1,0 +1,50 @@
+package io.epochlog.replication;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * R11: lower bounds of the ages of one leader's records, from the times at which it saw them in its log. They expire the records
+ * whose stamps are provisional or too late. Confined to the state thread.
+ */
+final class ObservedAges {
+    private static final int OBSERVATIONS_PER_RETENTION = 16;
+
+    /** The median moves with the peers' readings, and here only guards against a jump of the monotonic clock. */
+    private static final long MEDIAN_TOLERANCE_MS = 1_000;
+
+    private final Deque<Observation> observations = new ArrayDeque<>(0);
+    private long observedOffset;
+    private long observedMs = Long.MIN_VALUE / 2;
+
+    /**
+     * Notes {@code highWatermark}, and returns the end of the records that are committed and older than {@code retentionMs}, or 0.
+     *
+     * @param idleMs a lower bound of the time since the last append
+     * @param medianMs the result of {@link MedianClock#findExpiryTimeMs}
+     */
+    long updateDueOffset(long highWatermark, long idleMs, long monotonicMs, long medianMs, long retentionMs) {
+        if (highWatermark > observedOffset && monotonicMs - observedMs >= retentionMs / OBSERVATIONS_PER_RETENTION) {
+            observations.add(new Observation(highWatermark, monotonicMs - idleMs, medianMs - idleMs));
+            observedOffset = highWatermark;
+            observedMs = monotonicMs;
+        }
+        Observation lastDue = null;
+        while (!observations.isEmpty() && observations.getFirst().isDue(monotonicMs, medianMs, retentionMs)) {
+            lastDue = observations.removeFirst();
+        }
+        if (lastDue == null) {
+            return 0;
+        }
+        // The controller may not confirm this round.
+        observations.addFirst(lastDue);
+        return lastDue.highWatermark();
+    }
+
+    private record Observation(long highWatermark, long monotonicMs, long medianMs) {
+        boolean isDue(long currentMonotonicMs, long currentMedianMs, long retentionMs) {
+            return currentMonotonicMs - monotonicMs > retentionMs
+                    && currentMedianMs - medianMs >= retentionMs - MEDIAN_TOLERANCE_MS;
+        }
+    }
+}
