@@ -12,3 +12,6 @@ leader that it elected.
 **Test.** `DamageTest.emptiedMemberIsNoEvidenceThatADamagedBatchIsUncommitted`.
 
 **Cost.** If such a batch really is uncommitted, its partition waits for a forced election. No new message field.
+
+**Follow-up.** Another tester (a model) showed that the controller refused that election, because the partition has a leader. It now
+accepts one that names the leader, if no other ISR member is live (`DamageTest.forcedElectionsRecoverALeaderWhoseOnlyCopyIsDamaged`).

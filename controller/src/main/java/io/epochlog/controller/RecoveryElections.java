@@ -114,9 +114,15 @@ final class RecoveryElections {
     void forceElection(WriteBatch batch, ControllerRequest.ForceElection request) {
         PartitionId partitionId = request.partitionId();
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
-        if (partition.leader() != null) {
-            throw new RequestException(
-                    ControllerError.ELECTION_NOT_NEEDED, "the partition is led by broker " + partition.leader());
+        BrokerIncarnation currentLeader = partition.leader();
+        if (currentLeader != null) {
+            boolean mayBeBlocked = mayBeBlockedByDamage(batch.getImage(), partition);
+            if (!mayBeBlocked || request.brokerId() != currentLeader.brokerId()) {
+                throw new RequestException(
+                        ControllerError.ELECTION_NOT_NEEDED,
+                        "the partition is led by broker " + currentLeader
+                                + (mayBeBlocked ? "; if a damaged batch keeps its followers out of sync, name that broker" : ""));
+            }
         }
         List<Integer> awaitedIds = UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId);
         if (!awaitedIds.isEmpty()) {
@@ -154,6 +160,14 @@ final class RecoveryElections {
                 partitionId,
                 validReports));
         completeElection(batch, partitionId, leader, ElectionKind.FORCED);
+    }
+
+    /** R14: no follower gets past a batch without an intact copy, and only a forced leader may discard one that can be committed. */
+    private static boolean mayBeBlockedByDamage(MetadataImage image, PartitionState partition) {
+        return partition.isEpochStarted()
+                && partition.lastForcedEpoch() < partition.epoch()
+                && partition.isr().stream().filter(image::isLive).count() == 1
+                && LeaderElections.listLiveIncarnations(image, partition.replicas()).size() > 1;
     }
 
     ControllerReply.RecoveryStatus describeElection(WriteBatch batch, PartitionId partitionId) {

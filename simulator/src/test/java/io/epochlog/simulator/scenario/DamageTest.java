@@ -1,5 +1,6 @@
 package io.epochlog.simulator.scenario;
 
+import java.io.IOException;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -100,26 +101,54 @@ final class DamageTest {
     /** The leader's high watermark is too low after its restart, and the only other ISR member has lost its disk. */
     @Test
     void emptiedMemberIsNoEvidenceThatADamagedBatchIsUncommitted() {
-        commitBatches(1);
-        scenario.getNode(C).kill();
-        commitBatches(1);
-        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        loseOnlyCopyAboveHighWatermark();
+
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(6);
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isEmpty();
+    }
+
+    @Test
+    void forcedElectionsRecoverALeaderWhoseOnlyCopyIsDamaged() throws IOException {
+        loseOnlyCopyAboveHighWatermark();
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
+                .isInstanceOf(ControllerReply.Failure.class);
+
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, A)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.forceElection(2, A);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+
+        scenario.commitRecords(A, 1);
+        assertThat(scenario.listQuarantinedRanges(A)).contains("[4,5)", "[5,6)");
+    }
+
+    /** The followers empty their logs for the forced leader, which then finds its copy of deleted records damaged. */
+    @Test
+    void forcedLeaderThatDiscardsDeletedRecordsIsReplacedOnlyByAnOperator() {
+        scenario = new ClusterScenario(5, List.of(REPLICA_IDS));
         scenario.getNode(B).pause();
         IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
         scenario.runForMs(50);
         scenario.getNode(B).resume();
-        scenario.waitUntil(() -> scenario.getHighWatermark(A) == 6);
-        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).kill());
-        scenario.getNode(B).getDisk().wipe();
+        scenario.waitUntil(() -> scenario.getHighWatermark(A) == 4);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 4);
+        setRetention("1000");
+        scenario.waitUntil(() -> scenario.getLog(C).getLogStartOffset() == 8);
+        scenario.runForMs(500);
+        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
         checkpointAndRestart(List.of(A));
-        assertThat(scenario.getHighWatermark(A)).isLessThan(3);
-        flipBit(A, Scenario.PARTITION_ID, 3);
+        flipBit(A, Scenario.PARTITION_ID, 2);
 
+        scenario.forceElection(3, A);
         scenario.startBrokers(B, C);
-        scenario.runForMs(10_000);
+        scenario.runForMs(15_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
 
-        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(6);
-        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isEmpty();
+        scenario.forceElection(4, A);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.commitRecords(A, 1);
     }
 
     @Test
@@ -220,6 +249,26 @@ final class DamageTest {
         for (int brokerId : REPLICA_IDS) {
             assertThat(scenario.readBatches(brokerId)).hasSize(batchCount).isEqualTo(scenario.readBatches(D));
         }
+    }
+
+    private void loseOnlyCopyAboveHighWatermark() {
+        commitBatches(1);
+        scenario.getNode(C).kill();
+        commitBatches(1);
+        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        scenario.getNode(B).pause();
+        IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
+        scenario.runForMs(50);
+        scenario.getNode(B).resume();
+        scenario.waitUntil(() -> scenario.getHighWatermark(A) == 6);
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.getNode(B).getDisk().wipe();
+        checkpointAndRestart(List.of(A));
+        assertThat(scenario.getHighWatermark(A)).isLessThan(3);
+        flipBit(A, Scenario.PARTITION_ID, 3);
+
+        scenario.startBrokers(B, C);
+        scenario.runForMs(10_000);
     }
 
     private void commitBatches(int batchCount) {
