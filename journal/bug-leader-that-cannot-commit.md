@@ -20,4 +20,8 @@ The first version also handed over for one missing member of two at `min.insync.
 that a cut-off follower then became the leader, and reads stalled for 11 s. The leader must now miss most of its followers. For one cut link at that setting, it
 first removes the unreached replica from the ISR and hands over 1.5 s later, so that the successor is a member that it reaches
 (`replicaThatReachesBothEndsOfACutLinkLeads`). The controller does not know of the cut link, so each return to the preferred leader
-costs another 3 s of writes.
+costs another 4.5 s of writes, measured with librdkafka; `leadershipDoesNotReturnToTheEndOfACutLink` is expected to fail. A backoff of
+the return for each partition was not tried.
+
+The simulator (seed 900031216 of 0.3.0) found that a leader with one silent member did not hand over while it heard a follower with a
+full disk. That follower no longer counts (`leaderWithoutItsIsrHandsOverAlthoughItHearsAnAddedReplica`).

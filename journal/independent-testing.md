@@ -39,11 +39,9 @@ connection reset, the client's `_fail_batch` raises "'KafkaConnectionError' obje
 ## Leads that nobody has run
 
 - A controller whose disk hangs keeps sending statuses.
-- A follower that needs over 250 ms may never join under continuous load, which would stall a reassignment.
 - A damaged header in an unused WAL file would mark all partitions as damaged.
 - The copy marker is renewed before repairs finish, so a crash then might skip the full check of a restored directory.
 - A broker that restarted without a free byte did not serve within 30 s, once, also on 0.2.0.
-- ISRs shrank on a saturated link of 40 Mbit/s, once on each build.
 - `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
 - A decommission does not warn of unrestored quarantine files; `reset-offsets --to-offset` accepts an offset in a gap; moves ignore the replica limit.
 - `cluster top` printed nothing within 40 s with three of seven brokers killed, on both builds.

@@ -164,6 +164,10 @@ final class FollowerProgress {
         return subscription != null && subscription.getSession().isReceiving(nowMs);
     }
 
+    boolean isSaturated(long nowMs) {
+        return subscription != null && subscription.getSession().isSaturated(nowMs);
+    }
+
     /** Keeps a follower that stalled as a member out of the ISR for a while, because each stall delays commits. */
     void delayRejoin(long untilMs) {
         rejoinMs = untilMs;

@@ -311,12 +311,12 @@ final class InSyncSet {
                 >= minInSyncCount;
     }
 
-    /** Arriving bytes are progress, unless the commit can do without this follower because the others are faster. */
+    /** Arriving bytes are progress, unless the commit can do without this follower because the others have capacity to spare. */
     private boolean isTransferAwaited(FollowerProgress follower, long nowMs, boolean leaderOverloaded) {
-        return follower.isReceiving(nowMs)
+        return follower.isSaturated(nowMs)
                 && 1
                                 + followers.stream()
-                                        .filter(other -> other.isHealthyMember()
+                                        .filter(other -> other.isHealthyMember() && !other.isSaturated(nowMs)
                                                 && !other.isStalled(
                                                         nowMs,
                                                         context.settings().stallTimeoutMs(),
@@ -362,7 +362,8 @@ final class InSyncSet {
                         follower.recorded && context.controller().getImage().isLive(follower.getIdentity()))
                 .toList();
         if (liveMembers.size() < 2) {
-            return followers.stream().allMatch(isSilent);
+            // A follower with a full disk cannot replace the silent member.
+            return followers.stream().allMatch(isSilent.or(follower -> !follower.recorded && follower.isDiskFull()));
         }
         LongSummaryStatistics missingMs = liveMembers.stream()
                 .mapToLong(follower -> Math.max(

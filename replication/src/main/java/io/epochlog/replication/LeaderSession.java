@@ -59,6 +59,7 @@ final class LeaderSession {
     private long lastSendMs;
     private long lastAcknowledgementMs;
     private long lastReceivingMs = Long.MIN_VALUE / 2;
+    private long lastQueuedProgressMs = Long.MIN_VALUE / 2;
 
     /** When {@link #sendResponse} last ran, at most a tick ago. */
     private long lastFillMs;
@@ -98,6 +99,11 @@ final class LeaderSession {
     /** Returns whether the follower has recently received bytes of a message or batch that it cannot acknowledge yet. */
     boolean isReceiving(long nowMs) {
         return nowMs - lastReceivingMs <= context.settings().stallTimeoutMs();
+    }
+
+    /** Returns whether the follower has recently made progress on records that are queued behind its link or its disk. */
+    boolean isSaturated(long nowMs) {
+        return isReceiving(nowMs) || nowMs - lastQueuedProgressMs <= context.settings().stallTimeoutMs();
     }
 
     long getLastContactMs() {
@@ -288,6 +294,11 @@ final class LeaderSession {
                     "durableResponseCount=" + responseCount + " exceeds sentResponseCount=" + sentResponseCount);
         }
         delayMeter.recordAcknowledgement(responseCount, lastContactMs);
+        if (sentPositions.hasPositionWithin(responseCount)
+                && lastContactMs - sentPositions.getOldestSentMs() > context.settings().stallTimeoutMs() / 2
+                && getUnacknowledgedMs(lastContactMs) <= context.settings().stallTimeoutMs() / 2) {
+            lastQueuedProgressMs = lastContactMs;
+        }
         while (sentPositions.hasPositionWithin(responseCount)) {
             lastAcknowledgementMs = lastContactMs;
             sentPositions.acknowledgeOldest(lastContactMs);

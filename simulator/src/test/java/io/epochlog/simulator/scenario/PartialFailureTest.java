@@ -1,5 +1,6 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.controller.ControllerSettings;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -72,11 +73,16 @@ final class PartialFailureTest {
                 .isEqualTo(2);
     }
 
-    @Test
-    void leaderWithoutItsIsrHandsOverAlthoughItHearsAnAddedReplica() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderWithoutItsIsrHandsOverAlthoughItHearsAnAddedReplica(boolean hasOneMember) {
         ClusterScenario scenario = new ClusterScenario(4, List.of(ASSIGNMENT));
         for (int index = 0; index < 40; index++) {
             scenario.commitRecords(A, 2_000);
+        }
+        if (hasOneMember) {
+            scenario.partitionNode(A, List.of(C));
+            scenario.waitUntil(() -> scenario.listIsr().size() == 2);
         }
         scenario.simulation.getNetwork().setBytesPerSecond(100_000);
         scenario.callController(A, new ControllerRequest.SetReassignmentThrottle(1));
@@ -207,6 +213,24 @@ final class PartialFailureTest {
 
         assertThat(scenario.getLeaderId()).isEqualTo(C);
         scenario.commitRecords(C, 1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void leadershipDoesNotReturnToTheEndOfACutLink() {
+        boolean hasReturned = Scenario.runSetUp(() -> {
+            NodeSettings base = NodeSettings.FIXED_LEADERS;
+            ClusterScenario scenario = new ClusterScenario(
+                    3,
+                    List.of(ASSIGNMENT),
+                    new NodeSettings(
+                            base.storage(), base.replication(), base.kafkaApi(), ControllerSettings.DEFAULTS, base.raft()),
+                    Map.of("min.insync.replicas", "3"));
+            scenario.partitionNode(A, List.of(B));
+            scenario.awaitLeader(2, C);
+            return scenario.simulation.tryRunUntil(() -> scenario.getLeaderId() == A, Scenario.TIMEOUT_MS);
+        });
+        assertThat(hasReturned).isFalse();
     }
 
     @Test

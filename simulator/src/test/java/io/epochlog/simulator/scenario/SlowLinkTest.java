@@ -1,5 +1,12 @@
 package io.epochlog.simulator.scenario;
 
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.compress.Compression;
+import io.epochlog.storage.StorageSettings;
+import io.epochlog.simulator.NodeSettings;
+import java.util.Map;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -42,6 +49,36 @@ final class SlowLinkTest {
         scenario.runForMs(Scenario.TIMEOUT_MS);
 
         assertThat(scenario.getState().replicas()).containsExactly(A, B, D);
+    }
+
+    /** Each link carries its 8 MiB window in 4 s. */
+    @Test
+    void saturatedLinksShrinkNoIsr() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        ClusterScenario scenario = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(
+                        StorageSettings.DEFAULTS.withCacheBytes(64 << 20),
+                        base.replication(),
+                        base.kafkaApi(),
+                        base.controller(),
+                        base.raft()),
+                Map.of());
+        scenario.simulation.getNetwork().setBytesPerSecond(2_000_000);
+        scenario.simulation.getNetwork().setLinkDelayNanos(A, C, LINK_DELAY_NANOS / 2);
+        for (int producerId = 0; producerId < 300; producerId++) {
+            scenario.connectClient(A)
+                    .sendProduce(
+                            0,
+                            MemoryRecords.withIdempotentRecords(
+                                    Compression.NONE, producerId, (short) 0, 0, new SimpleRecord(0, ByteBuffer.allocate(100_000).putLong(0, (long) producerId << 32).array())));
+            scenario.runForMs(30);
+        }
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.cluster.getCount("isr_shrinks_total")).isZero();
+        assertThat(scenario.getHighWatermark(A)).isGreaterThan(200);
     }
 
     private static void produceContinuously(Scenario scenario) {
