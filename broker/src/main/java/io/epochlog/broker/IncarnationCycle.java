@@ -26,7 +26,8 @@ final class IncarnationCycle implements StorageListener {
     private boolean registering;
     private boolean registrationDue;
 
-    IncarnationCycle(LogStore store, ControllerClient controller, ReplicaManager replicas, ObservedLineages observedLineages) {
+    IncarnationCycle(
+            LogStore store, ControllerClient controller, ReplicaManager replicas, ObservedLineages observedLineages) {
         this.observedLineages = observedLineages;
         this.store = store;
         this.controller = controller;

@@ -1,7 +1,5 @@
 package io.epochlog.broker;
 
-import java.util.function.Function;
-import java.util.Collection;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
@@ -10,10 +8,12 @@ import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.LogStore;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** R16: sends a broker's epoch histories and {@link ObservedLineages} to recovered controllers, which have lost the lineages. */
 final class LineageReporter {
@@ -30,7 +30,8 @@ final class LineageReporter {
     static void reportLineages(LogStore store, ObservedLineages observed, ControllerChannel controller) {
         sendEntries(
                 store.listPartitions(),
-                partitionId -> listNewestEntries(store.getOrCreateLog(partitionId).getEpochHistory()),
+                partitionId ->
+                        listNewestEntries(store.getOrCreateLog(partitionId).getEpochHistory()),
                 controller);
         sendEntries(observed.listPartitions(), observed::listEntries, controller);
     }

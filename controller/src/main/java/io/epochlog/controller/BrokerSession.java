@@ -1,11 +1,11 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.MalformedDataException;

@@ -1,7 +1,7 @@
 package io.epochlog.controller;
 
-import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.MetadataImage;

@@ -121,7 +121,9 @@ final class RecoveryElections {
                 throw new RequestException(
                         ControllerError.ELECTION_NOT_NEEDED,
                         "the partition is led by broker " + currentLeader
-                                + (mayBeBlocked ? "; if a damaged batch keeps its followers out of sync, name that broker" : ""));
+                                + (mayBeBlocked
+                                        ? "; if a damaged batch keeps its followers out of sync, name that broker"
+                                        : ""));
             }
         }
         List<Integer> awaitedIds = UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId);
@@ -167,7 +169,9 @@ final class RecoveryElections {
         return partition.isEpochStarted()
                 && partition.lastForcedEpoch() < partition.epoch()
                 && partition.isr().stream().filter(image::isLive).count() == 1
-                && LeaderElections.listLiveIncarnations(image, partition.replicas()).size() > 1;
+                && LeaderElections.listLiveIncarnations(image, partition.replicas())
+                                .size()
+                        > 1;
     }
 
     ControllerReply.RecoveryStatus describeElection(WriteBatch batch, PartitionId partitionId) {

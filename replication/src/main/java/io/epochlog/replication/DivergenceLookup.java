@@ -177,7 +177,8 @@ final class DivergenceLookup {
         long endOffset = log.getHighWatermark();
         for (LineageEntry entry : ancestors) {
             LogPosition parentEnd = findEpochEnd(entry.parentEpoch());
-            if (parentEnd.epoch() == entry.parentEpoch() && !log.getEpochHistory().isEpochPruned(entry.parentEpoch())) {
+            if (parentEnd.epoch() == entry.parentEpoch()
+                    && !log.getEpochHistory().isEpochPruned(entry.parentEpoch())) {
                 endOffset = Math.max(endOffset, Math.min(parentEnd.offset(), entry.startOffset()));
             }
         }

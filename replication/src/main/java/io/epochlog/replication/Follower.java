@@ -117,7 +117,11 @@ final class Follower implements Role {
             ByteBuffer batches = entry.getBatches();
             ReplicatedBatches.validateBatches(
                     batches, log.getEpochHistory().getLastEpoch(), log.getLogEndOffset(), session.getBatchChecksum());
-            log.append(batches, entry.getAppendTimeMs() > 0 ? MedianClock.adaptStampMs(entry.getAppendTimeMs(), log) : context.medianClock().createStampMs(log));
+            log.append(
+                    batches,
+                    entry.getAppendTimeMs() > 0
+                            ? MedianClock.adaptStampMs(entry.getAppendTimeMs(), log)
+                            : context.medianClock().createStampMs(log));
         }
         log.advanceHighWatermark(Math.min(entry.getHighWatermark(), log.getLogEndOffset()));
         leaderLogStartOffset = entry.getLogStartOffset();

@@ -1,17 +1,17 @@
 package io.epochlog.replication;
 
-import java.util.function.IntPredicate;
-import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** A leader's view of its ISR: the first ISR of the epoch (R3), later changes (R4) and the commit point (R5). */
@@ -254,7 +254,8 @@ final class InSyncSet {
             cutLinkDeadlineMs = Long.MAX_VALUE;
             return;
         }
-        cutLinkDeadlineMs = Math.min(cutLinkDeadlineMs, nowMs + context.settings().stallTimeoutMs() * 3 / 2);
+        cutLinkDeadlineMs =
+                Math.min(cutLinkDeadlineMs, nowMs + context.settings().stallTimeoutMs() * 3 / 2);
         if (nowMs >= cutLinkDeadlineMs) {
             context.proposals().sendOnce(new PartitionProposal.HandOver(log.getPartitionId(), state.epoch(), false));
         }
@@ -316,7 +317,8 @@ final class InSyncSet {
         return follower.isSaturated(nowMs)
                 && 1
                                 + followers.stream()
-                                        .filter(other -> other.isHealthyMember() && !other.isSaturated(nowMs)
+                                        .filter(other -> other.isHealthyMember()
+                                                && !other.isSaturated(nowMs)
                                                 && !other.isStalled(
                                                         nowMs,
                                                         context.settings().stallTimeoutMs(),
@@ -402,7 +404,8 @@ final class InSyncSet {
             }
         }
         long nowMs = context.clock().getActiveMs();
-        FollowerProgress follower = new FollowerProgress(identity, epoch, context.settings().stallTimeoutMs(), nowMs);
+        FollowerProgress follower =
+                new FollowerProgress(identity, epoch, context.settings().stallTimeoutMs(), nowMs);
         if (log.getEndPosition().epoch() == state.epoch()) {
             follower.recordLeaderEnd(log.getLogEndOffset(), nowMs);
         }

@@ -1,6 +1,5 @@
 package io.epochlog.replication;
 
-import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
@@ -9,6 +8,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.storage.GapBatches;

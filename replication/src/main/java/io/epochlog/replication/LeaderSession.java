@@ -103,7 +103,8 @@ final class LeaderSession {
 
     /** Returns whether the follower has recently made progress on records that are queued behind its link or its disk. */
     boolean isSaturated(long nowMs) {
-        return isReceiving(nowMs) || nowMs - lastQueuedProgressMs <= context.settings().stallTimeoutMs();
+        return isReceiving(nowMs)
+                || nowMs - lastQueuedProgressMs <= context.settings().stallTimeoutMs();
     }
 
     long getLastContactMs() {
@@ -295,7 +296,8 @@ final class LeaderSession {
         }
         delayMeter.recordAcknowledgement(responseCount, lastContactMs);
         if (sentPositions.hasPositionWithin(responseCount)
-                && lastContactMs - sentPositions.getOldestSentMs() > context.settings().stallTimeoutMs() / 2
+                && lastContactMs - sentPositions.getOldestSentMs()
+                        > context.settings().stallTimeoutMs() / 2
                 && getUnacknowledgedMs(lastContactMs) <= context.settings().stallTimeoutMs() / 2) {
             lastQueuedProgressMs = lastContactMs;
         }

@@ -1,10 +1,10 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.PartitionLog;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

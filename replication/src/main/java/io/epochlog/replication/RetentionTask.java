@@ -1,14 +1,14 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.PartitionLog;
-import java.util.Objects;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.storage.GapBatches;
+import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * R11: expires the records of a broker's leaders. A broker that was cut off or paused has outdated settings, and its
@@ -80,7 +80,12 @@ final class RetentionTask {
                 ? 0
                 : log.findRetentionOffset(nowMs, retentionMs, -1);
         long observedOffset = Objects.requireNonNull(leaders.get(leader))
-                .updateDueOffset(log.getHighWatermark(), leader.getIdleMs(), context.getLoop().getMonotonicMs(), nowMs, retentionMs);
+                .updateDueOffset(
+                        log.getHighWatermark(),
+                        leader.getIdleMs(),
+                        context.getLoop().getMonotonicMs(),
+                        nowMs,
+                        retentionMs);
         // The log keeps its start while a follower copies the snapshot there.
         long maxOffset = log.findRetentionOffset(Long.MAX_VALUE, 0, -1);
         return Math.max(stampedOffset, Math.min(observedOffset, maxOffset));

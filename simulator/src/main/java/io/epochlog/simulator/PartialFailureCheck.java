@@ -99,10 +99,6 @@ final class PartialFailureCheck {
         checkClientProgress(1_000);
         int leaderId = Objects.requireNonNull(getState(partitionId).leader()).brokerId();
         replicas.forEach(brokerId -> network.partition(leaderId, brokerId));
-        if (!getState(partitionId).replicas().containsAll(replicas)) {
-            // The reassignment completed before the disk was full. No leader could commit without the added replica.
-            addedIds.forEach(id -> simulation.getNode(id).getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
-        }
         requireWithin(SeedRun.P5_LIMIT_MS, "broker=" + leaderId + " hands over", () -> {
             BrokerIncarnation leader = getState(partitionId).leader();
             return (leader != null && leader.brokerId() != leaderId)

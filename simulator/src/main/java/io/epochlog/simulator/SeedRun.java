@@ -92,9 +92,6 @@ public final class SeedRun {
         cluster.getTimeline().recordEvent(null, "faults end");
         actors.forEach(actor -> actor.setFaultsActive(false));
         faults.repairAll();
-        for (int index = 0; index < topic.partitions().size(); index++) {
-            new LostBatchOperator(cluster, checker, new PartitionId(topic.id(), index)).scheduleCheck();
-        }
 
         awaitProgress("progress", RECOVERY_TIMEOUT_MS, 0);
         awaitQuiescence();
@@ -251,12 +248,7 @@ public final class SeedRun {
     }
 
     private void awaitPartitionProgress() {
-        // A group's client that asks the failed broker for its coordinator waits out further request timeouts.
-        List<ClientActor> committers =
-                actors.stream().filter(CommitterActor.class::isInstance).toList();
-        actors.removeAll(committers);
         awaitProgress("P5", P5_LIMIT_MS, 50);
-        actors.addAll(committers);
     }
 
     private String describeFailure(Throwable error) {

@@ -13,7 +13,6 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
-import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
@@ -22,7 +21,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +45,6 @@ public final class SimulatedCluster {
     private final List<Integer> brokerIds = new ArrayList<>();
     private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
     private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
-    private final Set<Integer> damagedNodeIds = new HashSet<>();
     private final List<Consumer<Integer>> stopListeners = new ArrayList<>();
     private boolean recovering;
 
@@ -157,11 +154,6 @@ public final class SimulatedCluster {
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
-            } catch (OperatorException e) {
-                if (!damagedNodeIds.contains(nodeId)) {
-                    throw e;
-                }
-                simulation.scheduleMs(0, () -> replaceDisk(nodeId));
             }
         });
     }
@@ -221,10 +213,9 @@ public final class SimulatedCluster {
         controllerIds.forEach(this::startNode);
     }
 
-    /** Flips a bit of the node's disk. If the node later refuses to start, its disk is replaced by an empty one. */
+    /** Flips a bit of the node's disk. */
     public void flipBit(int nodeId) {
         simulation.getNode(nodeId).getDisk().flipRandomBit("").ifPresent(path -> {
-            damagedNodeIds.add(nodeId);
             timeline.recordEvent(null, "flipped a bit of " + path);
         });
     }
@@ -301,13 +292,6 @@ public final class SimulatedCluster {
             simulation.runForMs(50);
         }
         return true;
-    }
-
-    private void replaceDisk(int nodeId) {
-        timeline.recordEvent(null, "node " + nodeId + " refuses its damaged disk, which is replaced");
-        simulation.getNode(nodeId).kill();
-        simulation.getNode(nodeId).getDisk().wipe();
-        startNode(nodeId);
     }
 
     private boolean isPartitionHealthy(MetadataImage image, PartitionId partitionId, PartitionState state) {

@@ -189,8 +189,9 @@ final class SimulatedConnection implements PeerConnection {
         if (!blackholed) {
             long transferNanos = network.computeTransferNanos(message == null ? 0 : message.remaining());
             transferEndNanos = Math.max(transferEndNanos, simulation.getNowNanos()) + transferNanos;
-            long delayNanos =
-                    network.drawDelayNanos() + network.getLinkDelayNanos(getLocalNodeId(), remoteNodeId) + network.drawRetransmissionNanos(getLocalNodeId(), remoteNodeId);
+            long delayNanos = network.drawDelayNanos()
+                    + network.getLinkDelayNanos(getLocalNodeId(), remoteNodeId)
+                    + network.drawRetransmissionNanos(getLocalNodeId(), remoteNodeId);
             inFlight.add(new Segment(transferEndNanos + delayNanos, transferNanos, message));
             scheduleDelivery();
         }

@@ -1,9 +1,5 @@
 package io.epochlog.controller.state;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
@@ -11,9 +7,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +115,9 @@ public final class EpochLineage {
                         .noneMatch(entry -> entry.parentEpoch() == range.lastEpoch())) {
             return List.of();
         }
-        return entries.stream().filter(entry -> range.containsEpoch(entry.epoch())).toList();
+        return entries.stream()
+                .filter(entry -> range.containsEpoch(entry.epoch()))
+                .toList();
     }
 
     /** Encodes the result of {@link #pruneEntries}, plus the oldest {@code retainedCount} pruned ancestors of the newest epoch. */
@@ -131,13 +133,14 @@ public final class EpochLineage {
                 .orElse(-1);
         EpochLineage pruned = pruneEntries(Math.max(keptCount, boundaryIndex), lastForcedEpoch);
         PrunedRange range = pruned.findPrunedRange();
-        List<LineageEntry> retainedEntries =
-                range == null || boundaryIndex < 0 || range.lastEpoch() != entries.get(boundaryIndex).epoch()
-                        ? List.of()
-                        : ancestors.reversed().stream()
-                                .filter(entry -> range.containsEpoch(entry.epoch()))
-                                .limit(retainedCount)
-                                .toList();
+        List<LineageEntry> retainedEntries = range == null
+                        || boundaryIndex < 0
+                        || range.lastEpoch() != entries.get(boundaryIndex).epoch()
+                ? List.of()
+                : ancestors.reversed().stream()
+                        .filter(entry -> range.containsEpoch(entry.epoch()))
+                        .limit(retainedCount)
+                        .toList();
         return Objects.requireNonNullElse(pruned.encodeWithEntries(retainedEntries), ByteBuffer.wrap(pruned.bytes));
     }
 

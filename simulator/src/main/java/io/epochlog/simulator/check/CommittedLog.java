@@ -66,6 +66,10 @@ public final class CommittedLog {
         return !recordIdsByOffset.subMap(startOffset, limitOffset).isEmpty();
     }
 
+    public Stream<Long> streamRecordOffsets(long startOffset, long limitOffset) {
+        return recordIdsByOffset.subMap(startOffset, limitOffset).keySet().stream();
+    }
+
     /** Returns the lowest known offset of a committed record, or -1. */
     public long findOffset(long recordId) {
         return offsetsByRecordId.getOrDefault(recordId, -1L);

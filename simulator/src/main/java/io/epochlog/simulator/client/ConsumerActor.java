@@ -1,6 +1,5 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.PartitionLeader;
@@ -223,8 +222,7 @@ public final class ConsumerActor extends ClientActor {
                 break;
             }
         }
-        if ((Math.max(offset, firstKnownOffset) != expectedOffset
-                        && !isAnswerForLostLineage(broker, leadership, offset))
+        if (Math.max(offset, firstKnownOffset) != expectedOffset
                 || (offset < position && committed.getForcedEpoch() < 0)) {
             throw committed.createViolation(
                     "P3",
@@ -234,25 +232,23 @@ public final class ConsumerActor extends ClientActor {
         }
     }
 
-    /** R16: after a recovery of the metadata, an epoch that a forced election removed without a gap may be unknown, and diverges at the log start. */
-    private boolean isAnswerForLostLineage(SimulatedBroker broker, PartitionLeader leadership, long offset) {
-        PartitionLog log = leadership.getLog();
-        return positionEpoch < committed.getForcedEpoch()
-                && leadership.getGaps().isEmpty()
-                && positionEpoch
-                        < Generations.getFirstEpoch(
-                                broker.node().getController().getImage().getGeneration())
-                && log.getEpochHistory()
-                                .findEpochEnd(positionEpoch, log.getLogEndOffset())
-                                .epoch()
-                        != positionEpoch
-                && offset == Math.min(position, leadership.getGaps().skipBackward(log.getLogStartOffset()));
-    }
-
     /** Returns whether the range is empty, or a forced election can have left it without records. */
     private boolean isGap(long startOffset, long endOffset) {
         return startOffset >= endOffset
                 || (committed.getForcedEpoch() >= 0 && !committed.hasRecordsBetween(startOffset, endOffset));
+    }
+
+    /** Also covers a record that becomes known, or is appended, after the consumer has passed its offset. */
+    private void checkNoRecordIsMissed() {
+        if (committed.getForcedEpoch() >= 0 && !consumedEpochs.isEmpty()) {
+            committed
+                    .streamRecordOffsets(consumedEpochs.firstKey(), position)
+                    .filter(offset -> !consumedEpochs.containsKey(offset))
+                    .findFirst()
+                    .ifPresent(offset -> {
+                        throw committed.createViolation("P3", this + " has missed the record at offset=" + offset);
+                    });
+        }
     }
 
     private void rewindPosition(long offset, int epoch) {
@@ -334,6 +330,7 @@ public final class ConsumerActor extends ClientActor {
                 if (validation != PositionValidation.NEVER) {
                     checkAgreement(broker, leader, position);
                 }
+                checkNoRecordIsMissed();
                 checkBatches(broker, batches, partition.highWatermark());
             }
         }

@@ -1,6 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import java.io.IOException;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -19,6 +18,7 @@ import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.ReadPriority;
 import io.epochlog.storage.ReadResult;
 import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.controller.ControllerSettings;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -8,6 +7,7 @@ import static io.epochlog.simulator.scenario.Scenario.D;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.ControllerSettings;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -224,7 +224,11 @@ final class PartialFailureTest {
                     3,
                     List.of(ASSIGNMENT),
                     new NodeSettings(
-                            base.storage(), base.replication(), base.kafkaApi(), ControllerSettings.DEFAULTS, base.raft()),
+                            base.storage(),
+                            base.replication(),
+                            base.kafkaApi(),
+                            ControllerSettings.DEFAULTS,
+                            base.raft()),
                     Map.of("min.insync.replicas", "3"));
             scenario.partitionNode(A, List.of(B));
             scenario.awaitLeader(2, C);

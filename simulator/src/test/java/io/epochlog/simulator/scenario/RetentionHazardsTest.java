@@ -1,6 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import java.util.Objects;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -16,6 +15,7 @@ import io.epochlog.storage.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,7 +186,8 @@ final class RetentionHazardsTest {
             commitWithLateStamp(RETENTION_MS);
             for (int epochCount = 0; epochCount < 4; epochCount++) {
                 scenario.runForMs(RETENTION_MS / 2);
-                Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID)).requestNextEpoch();
+                Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID))
+                        .requestNextEpoch();
             }
             return listLogStarts(A, B, C);
         });

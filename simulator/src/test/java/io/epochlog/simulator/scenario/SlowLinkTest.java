@@ -1,12 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.compress.Compression;
-import io.epochlog.storage.StorageSettings;
-import io.epochlog.simulator.NodeSettings;
-import java.util.Map;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -14,7 +7,14 @@ import static io.epochlog.simulator.scenario.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.storage.StorageSettings;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** ISR membership under continuous load, while replication takes hundreds of milliseconds. */
@@ -72,7 +72,15 @@ final class SlowLinkTest {
                     .sendProduce(
                             0,
                             MemoryRecords.withIdempotentRecords(
-                                    Compression.NONE, producerId, (short) 0, 0, new SimpleRecord(0, ByteBuffer.allocate(100_000).putLong(0, (long) producerId << 32).array())));
+                                    Compression.NONE,
+                                    producerId,
+                                    (short) 0,
+                                    0,
+                                    new SimpleRecord(
+                                            0,
+                                            ByteBuffer.allocate(100_000)
+                                                    .putLong(0, (long) producerId << 32)
+                                                    .array())));
             scenario.runForMs(30);
         }
         scenario.runForMs(5_000);
