@@ -45,6 +45,7 @@ public final class ControllerNode {
     private final MetadataLog log;
     private final ReachabilityCheck reachability;
     private final CommitLatencyCheck commitLatency;
+    private final RestoredLeaderCheck restoredLeader;
     private final ProcessExitMonitor exitMonitor;
     private ControllerState state = new ControllerState();
     private long appliedIndex;
@@ -63,7 +64,7 @@ public final class ControllerNode {
         controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
         exitMonitor = new ProcessExitMonitor(runtime);
-        guard = new DescentGuard(reports, () -> state, runtime.loop()::getMonotonicMs);
+        guard = new DescentGuard(reports, () -> state, this::isPossiblyRestored, runtime.loop()::getMonotonicMs);
         controlService = new ControlService(settings, deltaLog, reports, this::handleReport);
         metadataService = new MetadataService(
                 runtime,
@@ -73,6 +74,7 @@ public final class ControllerNode {
                 settings.distribution().snapshotChunkRecords());
         log = logFactory.apply(new LogListener());
         commitLatency = new CommitLatencyCheck(log, runtime.nodeId(), controllerMetrics.resignations);
+        restoredLeader = new RestoredLeaderCheck(log, runtime.nodeId());
         reachability = new ReachabilityCheck(
                 runtime, log, this::getImage, controlService::listRecentContacts, controllerMetrics.resignations);
     }
@@ -120,6 +122,10 @@ public final class ControllerNode {
         return log.listVoterIds();
     }
 
+    private boolean isPossiblyRestored() {
+        return log.isPossiblyRestored();
+    }
+
     private void registerGauges(Metrics metrics) {
         metrics.registerGauge("controller_active", "1 on the active controller.", () -> isActive() ? 1 : 0);
         metrics.registerGauge(
@@ -157,6 +163,9 @@ public final class ControllerNode {
             controlService.setInactiveReason(log.findWaitReason());
         }
         reviewActivation();
+        restoredLeader.runTick(
+                activeController != null && !active && guard.isWaitingAfterRestore(),
+                runtime.loop().getMonotonicMs());
         if (activeController != null && active) {
             activeController.runTick();
             commitLatency.runTick(
@@ -240,6 +249,7 @@ public final class ControllerNode {
         @Override
         public void handleNewEntry() {
             guard.markConfirmed();
+            log.clearRestore();
         }
 
         @Override

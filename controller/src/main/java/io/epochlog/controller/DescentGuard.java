@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * R16: keeps controllers whose disks were all restored or lost from acting. They cannot tell that from a power loss, so
- * they compare their log with what the brokers have seen. Confined to the state thread.
+ * R16: keeps controllers whose disks were all restored or lost from acting. They cannot always tell that from a power
+ * loss, so they compare their log with what the brokers have seen. Confined to the state thread.
  */
 final class DescentGuard {
     private static final Logger LOG = LoggerFactory.getLogger(DescentGuard.class);
@@ -32,11 +33,17 @@ final class DescentGuard {
     private final long startMs;
     private final BrokerReports reports;
     private final Supplier<ControllerState> committedState;
+    private final BooleanSupplier isPossiblyRestored;
     private boolean confirmed;
     /** At feature version 1 the log cannot hold the halt, which then lasts until this process ends. */
     private @Nullable String localHaltReason;
 
-    DescentGuard(BrokerReports reports, Supplier<ControllerState> committedState, LongSupplier monotonicClockMs) {
+    DescentGuard(
+            BrokerReports reports,
+            Supplier<ControllerState> committedState,
+            BooleanSupplier isPossiblyRestored,
+            LongSupplier monotonicClockMs) {
+        this.isPossiblyRestored = isPossiblyRestored;
         this.monotonicClockMs = monotonicClockMs;
         startMs = monotonicClockMs.getAsLong();
         this.reports = reports;
@@ -66,6 +73,48 @@ final class DescentGuard {
     /** Returns why the leader of the log must not act, or null if it may. */
     @Nullable
     String findInactiveReason() {
+        String reason = findReasonForAnyController();
+        return reason != null ? reason : findReasonAfterRestore();
+    }
+
+    /** Returns whether a controller with the same log, but on its original files, could act. */
+    boolean isWaitingAfterRestore() {
+        return findReasonAfterRestore() != null && findReasonForAnyController() == null;
+    }
+
+    /**
+     * A majority proves nothing about a backup: its brokers can be restored too, or have been declared lost since. So any silent
+     * broker can be the only one that has seen later metadata.
+     */
+    private @Nullable String findReasonAfterRestore() {
+        MetadataImage image = committedState.get().getImage();
+        // The first activation after a recovery waits for silent brokers itself, and lets an operator declare them
+        // lost.
+        boolean justRecovered = image.getGeneration() > 0 && image.getHistory().getActivationId() == 0;
+        if (confirmed || justRecovered || !isPossiblyRestored.getAsBoolean()) {
+            return null;
+        }
+        Set<Integer> silentIds = new TreeSet<>(listBrokerIdsNotDeclaredLost(image));
+        silentIds.removeAll(reports.selectReports(report -> report.clusterId() == null || report.acceptsImage(image))
+                .keySet());
+        reports.listVersion1BrokerIds().forEach(silentIds::remove);
+        return silentIds.isEmpty()
+                ? null
+                : "the controllers' files are copies, as after a restore from a backup, and brokers " + silentIds
+                        + " may have newer metadata. Start those brokers"
+                        + (image.getFeatureVersion() >= FeatureVersion.V2
+                                ? ", or " + REMEDY
+                                : ", on empty data directories if their disks are lost");
+    }
+
+    private List<Integer> listBrokerIdsNotDeclaredLost(MetadataImage image) {
+        return image.getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .filter(brokerId -> !committedState.get().getEvidence(brokerId).declaredLost())
+                .toList();
+    }
+
+    private @Nullable String findReasonForAnyController() {
         MetadataImage image = committedState.get().getImage();
         if (image.getClusterId() == null) {
             return findReasonNotToCreateCluster();
@@ -89,10 +138,7 @@ final class DescentGuard {
 
     /** The log can be a backup from before the first members. Brokers then keep no copy, but know their cluster and index. */
     private @Nullable String findReasonWithoutMembers(MetadataImage image) {
-        List<Integer> brokerIds = image.getBrokers().stream()
-                .map(broker -> broker.identity().brokerId())
-                .filter(brokerId -> !committedState.get().getEvidence(brokerId).declaredLost())
-                .toList();
+        List<Integer> brokerIds = listBrokerIdsNotDeclaredLost(image);
         Set<Integer> confirmingIds = new TreeSet<>(
                 reports.selectReports(report -> report.acceptsImage(image)).keySet());
         confirmingIds.addAll(reports.listVersion1BrokerIds());

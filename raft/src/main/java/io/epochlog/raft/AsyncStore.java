@@ -42,6 +42,7 @@ final class AsyncStore implements RaftStore {
     private long durableWriteCount;
     private int pendingInstallCount;
     private boolean batchInProgress;
+    private boolean possiblyRestored;
 
     AsyncStore(NodeRuntime runtime, QuorumConfig config) {
         loop = runtime.loop();
@@ -58,6 +59,7 @@ final class AsyncStore implements RaftStore {
             loop.execute(() -> {
                 term = state.term();
                 durableTerm = term;
+                possiblyRestored = state.possiblyRestored();
                 callback.accept(state);
             });
         });
@@ -99,6 +101,17 @@ final class AsyncStore implements RaftStore {
         term = newTerm;
         persistRecord(new FileRecord.Term(newTerm));
         runWhenDurable(() -> durableTerm = newTerm);
+    }
+
+    boolean isPossiblyRestored() {
+        return possiblyRestored;
+    }
+
+    void clearRestore() {
+        if (possiblyRestored) {
+            possiblyRestored = false;
+            queueWrite(logFile::clearRestore);
+        }
     }
 
     void persistRecord(FileRecord record) {

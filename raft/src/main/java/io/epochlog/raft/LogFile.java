@@ -26,13 +26,14 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: {@code entries} are contiguous and follow {@code base}.
  */
 final class LogFile {
+    static final String DIRECTORY = "raft";
     static final String PATH = "raft/log";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogFile.class);
-    private static final String DIRECTORY = "raft";
 
     private final Disk disk;
     private final QuorumConfig config;
+    private final RestoreMarker restoreMarker;
     private final List<FileRecord.Entry> entries = new ArrayList<>();
     private LogPosition base = LogPosition.EMPTY;
     private int term;
@@ -45,6 +46,7 @@ final class LogFile {
     LogFile(Disk disk, QuorumConfig config) {
         this.disk = disk;
         this.config = config;
+        restoreMarker = new RestoreMarker(disk);
         initialVoterIds = config.getVoterIds();
     }
 
@@ -56,6 +58,7 @@ final class LogFile {
         disk.createDirectories(DIRECTORY);
         disk.syncDirectory("");
         disk.syncDirectory(DIRECTORY);
+        boolean possiblyRestored = restoreMarker.detectRestore();
         boolean logExists = disk.exists(PATH);
         boolean logIntact = logExists
                 ? RecordFile.readRecords(disk, PATH, FileRecord.CODEC, this::applyRecord)
@@ -82,6 +85,7 @@ final class LogFile {
                 List.copyOf(entries),
                 damaged,
                 flagged,
+                possiblyRestored,
                 Membership.createWithoutLearners(initialVoters),
                 featureVersion,
                 clusterId);
@@ -106,6 +110,11 @@ final class LogFile {
 
     void sync() throws IOException {
         Objects.requireNonNull(file).sync();
+        restoreMarker.recordSync();
+    }
+
+    void clearRestore() {
+        restoreMarker.clearRestore();
     }
 
     /** Without the log that named its three voters, a configuration of five does not tell which ones they were. */

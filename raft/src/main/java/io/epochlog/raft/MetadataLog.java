@@ -54,6 +54,12 @@ public interface MetadataLog {
     /** Returns whether this node has caught up since it started (R13), and so may answer brokers. */
     boolean isCaughtUp();
 
+    /** R16: returns whether this node has started on copied files or an empty directory since the last {@link #clearRestore}. */
+    boolean isPossiblyRestored();
+
+    /** Records on the disk that this node's log is not that of a backup. */
+    void clearRestore();
+
     /** Returns the other voters that do not answer this one, or have not joined the quorum since they started. */
     List<Integer> listFailedPeerIds();
 

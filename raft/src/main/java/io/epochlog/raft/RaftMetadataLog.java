@@ -86,6 +86,18 @@ public final class RaftMetadataLog implements MetadataLog {
     }
 
     @Override
+    public boolean isPossiblyRestored() {
+        return voter != null && voter.getContext().store().isPossiblyRestored();
+    }
+
+    @Override
+    public void clearRestore() {
+        if (voter != null) {
+            voter.getContext().store().clearRestore();
+        }
+    }
+
+    @Override
     public @Nullable String findWaitReason() {
         return waitReporter == null ? null : waitReporter.findWaitReason();
     }

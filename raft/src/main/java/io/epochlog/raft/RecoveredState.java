@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a voter found on its disk. Any of it may be older than what the voter once acknowledged.
  *
  * @param flagged whether the log lacks {@link FileRecord.CaughtUp}
+ * @param possiblyRestored see {@link MetadataLog#isPossiblyRestored}
  * @param initialMembership applies until the snapshot or an entry names a membership
  */
 record RecoveredState(
@@ -17,6 +18,7 @@ record RecoveredState(
         List<FileRecord.Entry> entries,
         boolean damaged,
         boolean flagged,
+        boolean possiblyRestored,
         Membership initialMembership,
         int featureVersion,
         @Nullable UUID clusterId) {

@@ -166,14 +166,14 @@ public final class SimulatedCluster {
                         nodeId -> simulation.getNode(nodeId).getDisk().captureSnapshot()));
     }
 
-    /** Stops all controllers and restores their disks. One that {@code backup} lacks gets an empty disk. */
+    /** Stops all controllers and rolls their block devices back, which they cannot detect. One that {@code backup} lacks gets an empty disk. */
     public void restoreControllers(Map<Integer, SimulatedDisk.Snapshot> backup) {
         timeline.recordEvent(null, backup.isEmpty() ? "emptying all controllers" : "restoring all controllers");
         for (int nodeId : controllerIds) {
             SimulatedNode node = simulation.getNode(nodeId);
             node.losePower();
             if (backup.containsKey(nodeId)) {
-                node.getDisk().restoreSnapshot(backup.get(nodeId));
+                node.getDisk().restoreBlockSnapshot(backup.get(nodeId));
             } else {
                 node.getDisk().wipe();
             }

@@ -40,6 +40,7 @@ public final class SimulatedDisk implements Disk {
     private int processGeneration;
     private int openFileCount;
     private int restoreCount;
+    private long creationTime;
     private long readStallMs;
 
     public SimulatedDisk(long seed) {
@@ -113,6 +114,7 @@ public final class SimulatedDisk implements Disk {
     public Snapshot captureSnapshot() {
         Snapshot snapshot = new Snapshot();
         snapshot.tree.replaceEntries(tree.getEntries());
+        snapshot.creationTime = creationTime;
         return snapshot;
     }
 
@@ -120,9 +122,16 @@ public final class SimulatedDisk implements Disk {
     public void restoreSnapshot(Snapshot snapshot) {
         syncedDataLost = true;
         tree.replaceEntries(snapshot.tree.getEntries());
-        restoreCount++;
+        creationTime = ++restoreCount;
         readFaults.clearUnreadableRanges();
         handleContentReplaced();
+    }
+
+    /** Like {@link #restoreSnapshot}, but keeps the files' creation time, as the rollback of a block device does. */
+    public void restoreBlockSnapshot(Snapshot snapshot) {
+        restoreSnapshot(snapshot);
+        creationTime = snapshot.creationTime;
+        tree.getEntries().values().forEach(inode -> inode.setTimes(creationTime, creationTime));
     }
 
     /** Durably deletes a file or a whole directory, as another program would. Open files stay usable. */
@@ -246,7 +255,7 @@ public final class SimulatedDisk implements Disk {
     /** A logical time, which only {@link #restoreSnapshot} advances. */
     @Override
     public long getCreationTimeMs(String path) {
-        return restoreCount;
+        return creationTime;
     }
 
     /** Logical times: the operation count at the last write. */
@@ -399,6 +408,7 @@ public final class SimulatedDisk implements Disk {
     /** An immutable copy of a disk's content. */
     public static final class Snapshot {
         private final DirectoryTree tree = new DirectoryTree();
+        private long creationTime;
 
         private Snapshot() {}
 

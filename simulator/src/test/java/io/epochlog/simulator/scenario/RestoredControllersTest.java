@@ -1,0 +1,207 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.SimulatedCluster.CONTROLLER_IDS;
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.testkit.SimulatedDisk;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** R16: restored controllers start with a majority of brokers that has seen nothing after their backup. */
+final class RestoredControllersTest {
+    private final ClusterScenario scenario = new ClusterScenario();
+
+    @Test
+    void controllersRestoredWithOneBrokerWaitForTheSilentBroker() {
+        restoreControllersAndOneBroker(SimulatedDisk::restoreSnapshot);
+        assertInactive("brokers [0] may have newer metadata");
+        killNodes(CONTROLLER_IDS);
+        startNodes(CONTROLLER_IDS);
+        assertInactive("brokers [0] may have newer metadata");
+
+        startNodes(List.of(A));
+        assertInactive("does not descend");
+        recoverMetadata();
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
+    @Test
+    void brokersThatWereDeclaredLostDoNotActivateRestoredControllers() {
+        restoreControllersAndStartLostBrokers(SimulatedDisk::restoreSnapshot);
+        assertInactive("brokers [0] may have newer metadata");
+
+        startNodes(List.of(A, 3, 4));
+        assertInactive("does not descend");
+        recoverMetadata();
+        scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
+        scenario.awaitLog("1:[0,10)", A, 3, 4);
+    }
+
+    /** Every running node has the same disk as after a power loss at the time of the snapshots, when FA6 requires a leader. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void controllersOnBlockSnapshotsWaitForTheSilentBroker() {
+        int activeControllerId = Scenario.runSetUp(() -> {
+            restoreControllersAndOneBroker(SimulatedDisk::restoreBlockSnapshot);
+            return waitForActivation();
+        });
+        assertThat(activeControllerId).isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void brokersThatWereDeclaredLostDoNotActivateControllersOnBlockSnapshots() {
+        int activeControllerId = Scenario.runSetUp(() -> {
+            restoreControllersAndStartLostBrokers(SimulatedDisk::restoreBlockSnapshot);
+            return waitForActivation();
+        });
+        assertThat(activeControllerId).isEqualTo(-1);
+    }
+
+    @ParameterizedTest(name = "originalControllerId={0}")
+    @ValueSource(ints = {100, 101, 102})
+    void oneControllerOnItsOriginalFilesElectsLeadersWithoutADeadBroker(int originalControllerId) {
+        commitRecordsAndCutPower();
+        CONTROLLER_IDS.stream().filter(nodeId -> nodeId != originalControllerId).forEach(this::replaceFilesWithCopies);
+
+        assertElectionWithoutFirstBroker();
+    }
+
+    @Test
+    void copiesThatAllBrokersConfirmedNeedOnlyAMajorityAfterTheNextPowerLoss() {
+        killNodes(CONTROLLER_IDS);
+        CONTROLLER_IDS.forEach(this::replaceFilesWithCopies);
+        startNodes(CONTROLLER_IDS);
+        assertThat(waitForActivation()).isPositive();
+        commitRecordsAndCutPower();
+
+        assertElectionWithoutFirstBroker();
+    }
+
+    @Test
+    void recoveryEndsTheWaitForADeadBroker() {
+        commitRecordsAndCutPower();
+        CONTROLLER_IDS.forEach(this::replaceFilesWithCopies);
+        startNodes(List.of(B, C, 100, 101, 102));
+        assertInactive("brokers [0] may have newer metadata");
+
+        recoverMetadata();
+        declareLost(B, A);
+        scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
+        scenario.awaitLog("1:[0,10)", B, C);
+    }
+
+    private void restoreControllersAndOneBroker(BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
+        scenario.runForMs(500);
+        Map<Integer, SimulatedDisk.Snapshot> backup = new TreeMap<>(scenario.cluster.backUpControllers());
+        backup.put(B, scenario.getNode(B).getDisk().captureSnapshot());
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 10);
+        restoreBackup(backup, restoreMethod);
+    }
+
+    private void restoreControllersAndStartLostBrokers(
+            BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(500);
+        Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
+        killNodes(List.of(B, C));
+        scenario.runForMs(500);
+        declareLost(A, B);
+        declareLost(A, C);
+        scenario.startBrokers(3, 4);
+        executeRequest(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, 3, 4)));
+        scenario.waitUntil(() -> scenario.getState().targetReplicas().isEmpty());
+        restoreBackup(backup, restoreMethod);
+    }
+
+    private void restoreBackup(
+            Map<Integer, SimulatedDisk.Snapshot> backup,
+            BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
+        scenario.runForMs(500);
+        killNodes(scenario.getImage().getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .toList());
+        killNodes(CONTROLLER_IDS);
+        backup.forEach((nodeId, snapshot) ->
+                restoreMethod.accept(scenario.getNode(nodeId).getDisk(), snapshot));
+        startNodes(List.of(B, C, 100, 101, 102));
+    }
+
+    private void commitRecordsAndCutPower() {
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(500);
+        scenario.cluster
+                .listNodeIds()
+                .forEach(nodeId -> scenario.getNode(nodeId).losePower());
+    }
+
+    private void replaceFilesWithCopies(int nodeId) {
+        SimulatedDisk disk = scenario.getNode(nodeId).getDisk();
+        disk.restoreSnapshot(disk.captureSnapshot());
+    }
+
+    private void assertElectionWithoutFirstBroker() {
+        startNodes(List.of(B, C, 100, 101, 102));
+        assertThat(waitForActivation()).isPositive();
+        scenario.waitUntil(() -> scenario.getLeaderId() > A);
+        scenario.awaitLog("1:[0,10)", B, C);
+    }
+
+    /** Returns the ID of the first controller that becomes active within 5 s, or -1. */
+    private int waitForActivation() {
+        long deadlineMs = scenario.simulation.getNowMs() + 5_000;
+        scenario.waitUntil(
+                () -> scenario.cluster.findActiveControllerId() >= 0 || scenario.simulation.getNowMs() >= deadlineMs);
+        return scenario.cluster.findActiveControllerId();
+    }
+
+    private void assertInactive(String expectedReason) {
+        assertThat(waitForActivation()).isEqualTo(-1);
+        assertThat(scenario.cluster.findInactiveReason()).contains(expectedReason, "epochlog cluster recover");
+    }
+
+    private void recoverMetadata() {
+        killNodes(CONTROLLER_IDS);
+        CompletableFuture<ClusterRecovery.Result> result = scenario.cluster.startRecovery(101, Set.of(), 300);
+        scenario.waitUntil(result::isDone);
+        assertThat(result).isCompleted();
+        scenario.cluster.endRecovery();
+        assertThat(waitForActivation()).isPositive();
+    }
+
+    private void declareLost(int senderId, int brokerId) {
+        executeRequest(
+                senderId,
+                new ControllerRequest.DeclareLost(
+                        scenario.getImage().findBroker(brokerId).identity()));
+    }
+
+    private void executeRequest(int brokerId, ControllerRequest request) {
+        assertThat(scenario.callController(brokerId, request)).isNotInstanceOf(ControllerReply.Failure.class);
+    }
+
+    private void killNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> scenario.getNode(nodeId).kill());
+    }
+
+    private void startNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(scenario.cluster::startNode);
+    }
+}
