@@ -6,8 +6,9 @@
 
 **Cause.** Only repeated resources were refused, and not repeated keys.
 
-**Fix.** AlterConfigs and IncrementalAlterConfigs refuse that resource with `INVALID_CONFIG`, and name the setting.
+**Fix.** AlterConfigs and IncrementalAlterConfigs refuse that resource with `INVALID_CONFIG`, and name the setting. An independent tester (a model)
+found that the first fix missed CreateTopics, SET with DELETE, and the `--config` options of `topic`, which now refuse it too.
 
-**Test.** `DuplicateEntriesTest.refusesChangeWithTwoValuesOfOneSetting`.
+**Test.** `DuplicateEntriesTest` and `ClientCommandTest.topicCommandRefusesTwoValuesOfOneSetting`.
 
-**Cost.** None. CreateTopics is unchanged, and still takes the last value.
+**Cost.** None.

@@ -1,7 +1,6 @@
 package io.epochlog.cli;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -13,12 +12,17 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Changes a topic. If any part of the change is invalid, none is applied. */
 @Command(name = "alter", description = "Change a topic's settings or add partitions.")
 final class TopicAlterCommand extends AdminCommand {
+    @Spec
+    CommandSpec command;
+
     @Parameters(paramLabel = "TOPIC", description = "Topic name.")
     String name;
 
@@ -30,7 +34,7 @@ final class TopicAlterCommand extends AdminCommand {
     Integer partitionCount;
 
     @Option(names = "--config", paramLabel = "KEY=VALUE", description = "Setting to change. Repeatable.")
-    Map<String, String> settings = new LinkedHashMap<>();
+    List<String> settingTexts = new ArrayList<>();
 
     @Option(names = "--delete-config", paramLabel = "KEY", description = "Setting to reset to its default. Repeatable.")
     List<String> resetKeys = new ArrayList<>();
@@ -40,8 +44,9 @@ final class TopicAlterCommand extends AdminCommand {
         List<AlterConfigOp> operations = new ArrayList<>();
         resetKeys.forEach(
                 key -> operations.add(new AlterConfigOp(new ConfigEntry(key, null), AlterConfigOp.OpType.DELETE)));
-        settings.forEach((key, value) ->
-                operations.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
+        TopicSettings.parseSettings(command, settingTexts)
+                .forEach((key, value) ->
+                        operations.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
         if (operations.isEmpty() && partitionCount == null) {
             throw new CommandException("nothing to change; give --partitions, --config or --delete-config");
         }

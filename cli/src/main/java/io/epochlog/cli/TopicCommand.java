@@ -2,7 +2,6 @@ package io.epochlog.cli;
 
 import io.epochlog.launcher.Topics;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,8 +20,10 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Topic administration through the stock admin client. */
 @Command(
@@ -70,6 +71,9 @@ final class TopicCommand {
 
     @Command(name = "create", description = "Create a topic.")
     static final class CreateCommand extends AdminCommand {
+        @Spec
+        CommandSpec command;
+
         @Parameters(paramLabel = "TOPIC", description = "Topic name.")
         String name;
 
@@ -89,7 +93,7 @@ final class TopicCommand {
                 names = "--config",
                 paramLabel = "KEY=VALUE",
                 description = "Topic setting, such as retention.ms=86400000. Repeatable.")
-        Map<String, String> settings = new LinkedHashMap<>();
+        List<String> settingTexts = new ArrayList<>();
 
         @Option(names = "--if-not-exists", description = "Succeed without a change if the topic exists.")
         boolean ignoresExistingTopic;
@@ -101,8 +105,8 @@ final class TopicCommand {
                 throw new CommandException("partitions=%d and replication-factor=%d must be positive"
                         .formatted(partitionCount, replicationFactor));
             }
-            CreateTopicsResult result = admin.createTopics(
-                    List.of(new NewTopic(name, partitionCount, replicationFactor).configs(settings)));
+            CreateTopicsResult result = admin.createTopics(List.of(new NewTopic(name, partitionCount, replicationFactor)
+                    .configs(TopicSettings.parseSettings(command, settingTexts))));
             try {
                 result.all().get();
                 output.print(

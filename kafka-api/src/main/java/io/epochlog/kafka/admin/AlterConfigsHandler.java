@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.config.ConfigResource;
@@ -85,10 +86,15 @@ public final class AlterConfigsHandler {
         });
     }
 
+    static String describeRepeatedSetting(String key) {
+        return "setting=" + key + " has more than one value";
+    }
+
     /** The operations on one resource, which take effect together or not at all. */
     private final class Change {
         private final Map<String, String> settings = new TreeMap<>();
         private final List<String> resetKeys = new ArrayList<>();
+        private final Set<String> keys = new TreeSet<>();
         private final boolean validateOnly;
         private final ChangeForwarder forwarder;
         private final CompletionBarrier barrier;
@@ -103,14 +109,14 @@ public final class AlterConfigsHandler {
         }
 
         void addOperation(byte operation, String key, @Nullable String value) {
-            if (operation == OpType.DELETE.id()) {
+            if (!keys.add(key)) {
+                problem = describeRepeatedSetting(key);
+            } else if (operation == OpType.DELETE.id()) {
                 resetKeys.add(key);
             } else if (operation != OpType.SET.id()) {
                 problem = "operation=" + operation + " on setting=" + key + " is not supported; use SET or DELETE";
             } else if (value == null) {
                 problem = "setting=" + key + " has no value";
-            } else if (settings.containsKey(key)) {
-                problem = "setting=" + key + " has more than one value";
             } else {
                 settings.put(key, value);
             }

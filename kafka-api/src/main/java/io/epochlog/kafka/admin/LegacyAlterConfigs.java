@@ -12,7 +12,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterC
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 
-/** Expresses AlterConfigs as an IncrementalAlterConfigs that deletes every key and then sets the given ones. */
+/** Expresses AlterConfigs as an IncrementalAlterConfigs that sets the given keys and deletes all others. */
 final class LegacyAlterConfigs {
     private LegacyAlterConfigs() {}
 
@@ -22,7 +22,9 @@ final class LegacyAlterConfigs {
             var resource = new AlterConfigsResource()
                     .setResourceType(source.resourceType())
                     .setResourceName(source.resourceName());
-            listKeys(source.resourceType()).forEach(key -> resource.configs().add(createOperation(OpType.DELETE, key)));
+            listKeys(source.resourceType()).stream()
+                    .filter(key -> source.configs().find(key) == null)
+                    .forEach(key -> resource.configs().add(createOperation(OpType.DELETE, key)));
             source.configs()
                     .forEach(config -> resource.configs()
                             .add(createOperation(OpType.SET, config.name()).setValue(config.value())));

@@ -13,7 +13,9 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -125,7 +127,11 @@ public final class TopicAdminHandler {
         if (topic.name().equals(Topic.OFFSETS_TOPIC_NAME)) {
             return INTERNAL_TOPIC;
         }
+        Set<String> keys = new TreeSet<>();
         for (CreatableTopicConfig config : topic.configs()) {
+            if (!keys.add(config.name())) {
+                return new ApiError(Errors.INVALID_CONFIG, AlterConfigsHandler.describeRepeatedSetting(config.name()));
+            }
             if (config.value() == null) {
                 return new ApiError(Errors.INVALID_CONFIG, "setting=" + config.name() + " has no value");
             }

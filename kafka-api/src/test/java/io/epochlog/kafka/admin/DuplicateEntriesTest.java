@@ -8,6 +8,7 @@ import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
@@ -15,6 +16,8 @@ import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
@@ -23,6 +26,8 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.ElectLeadersResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,47 @@ class DuplicateEntriesTest {
                         new DeleteTopicState().setName("events"),
                         new DeleteTopicState().setTopicId(KafkaIds.toKafkaUuid(topic.id()))));
         assertRefused(client.callApi(request, DeleteTopicsResponseData.class).responses());
+    }
+
+    @Test
+    void refusesCreationWithTwoValuesOfOneSetting() {
+        var creation = new CreateTopicsRequestData.CreatableTopic()
+                .setName("new")
+                .setNumPartitions(1)
+                .setReplicationFactor((short) 3);
+        for (String value : List.of("-1", "1000")) {
+            creation.configs()
+                    .add(new CreateTopicsRequestData.CreatableTopicConfig()
+                            .setName("retention.ms")
+                            .setValue(value));
+        }
+        var request = new CreateTopicsRequestData();
+        request.topics().add(creation);
+
+        assertThat(client.callApi(request, CreateTopicsResponseData.class).topics())
+                .extracting("errorMessage")
+                .containsExactly("setting=retention.ms has more than one value");
+    }
+
+    @Test
+    void refusesSetAndDeleteOfOneSetting() {
+        var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName("events");
+        for (OpType type : List.of(OpType.SET, OpType.DELETE)) {
+            resource.configs()
+                    .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
+                            .setConfigOperation(type.id())
+                            .setName("retention.ms")
+                            .setValue("1000"));
+        }
+        var request = new IncrementalAlterConfigsRequestData();
+        request.resources().add(resource);
+
+        assertThat(client.callApi(request, IncrementalAlterConfigsResponseData.class)
+                        .responses())
+                .extracting("errorMessage")
+                .containsExactly("setting=retention.ms has more than one value");
     }
 
     @Test
