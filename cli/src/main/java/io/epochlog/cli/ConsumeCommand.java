@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,11 +18,14 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -92,11 +96,16 @@ final class ConsumeCommand implements Callable<Integer> {
 
     private long printedCount;
 
+    /** Whether the consumer is polling, which it does only after all earlier records were written out. */
+    private boolean polling;
+
     @Override
     public Integer call() throws ExecutionException, InterruptedException, IOException {
         validateOptions();
         List<TopicPartition> partitions;
+        Uuid topicId;
         try (Admin admin = connection.createAdmin()) {
+            topicId = TopicQueries.describeTopic(admin, topic).topicId();
             partitions = TopicQueries.selectPartitions(admin, topic, partitionIndexes);
         }
         // On SIGINT, the hook delays the exit until the consumer has committed and left its group.
@@ -112,6 +121,7 @@ final class ConsumeCommand implements Callable<Integer> {
                             consumer,
                             getStartPolicy(),
                             partitions,
+                            () -> !fetchTopicId().equals(topicId),
                             command.commandLine().getErr()),
                     new RecordPrinter(new FileOutputStream(FileDescriptor.out), output.isJson(), keySeparator),
                     endOffsets);
@@ -119,6 +129,16 @@ final class ConsumeCommand implements Callable<Integer> {
             closed.countDown();
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    private Uuid fetchTopicId() {
+        try (Admin admin = connection.createAdmin()) {
+            return TopicQueries.describeTopic(admin, topic).topicId();
+        } catch (ExecutionException e) {
+            throw new CommandException(ErrorReporter.describeFailure(e), e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
     }
 
     private void validateOptions() {
@@ -156,7 +176,21 @@ final class ConsumeCommand implements Callable<Integer> {
 
     private void selectStartPosition(KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
         if (groupId != null) {
-            consumer.subscribe(List.of(topic));
+            consumer.subscribe(List.of(topic), new ConsumerRebalanceListener() {
+                // Without a commit, the next owner of an idle partition would start at a later end.
+                @Override
+                public void onPartitionsRevoked(Collection<TopicPartition> revokedPartitions) {
+                    if (polling) {
+                        commitPositions(consumer);
+                    }
+                }
+
+                @Override
+                public void onPartitionsAssigned(Collection<TopicPartition> assignedPartitions) {}
+
+                @Override
+                public void onPartitionsLost(Collection<TopicPartition> lostPartitions) {}
+            });
             return;
         }
         consumer.assign(partitions);
@@ -186,9 +220,12 @@ final class ConsumeCommand implements Callable<Integer> {
                 if (hasReachedEnd(consumer, endOffsets)) {
                     break;
                 }
+                polling = true;
                 records = consumer.poll(POLL_TIMEOUT);
             } catch (InvalidOffsetException e) {
                 positions.handleInvalidOffset(e);
+            } finally {
+                polling = false;
             }
             if (!records.isEmpty()) {
                 positions.recordDelivery(records.partitions());
@@ -226,14 +263,17 @@ final class ConsumeCommand implements Callable<Integer> {
         }
         printer.flushOutput();
         if (groupId != null) {
-            try {
-                consumer.commitSync();
-            } catch (RebalanceInProgressException e) {
-                command.commandLine()
-                        .getErr()
-                        .println(
-                                "warning: a rebalance prevented a commit; the group may receive the last records again");
-            }
+            commitPositions(consumer);
+        }
+    }
+
+    private void commitPositions(KafkaConsumer<byte[], byte[]> consumer) {
+        try {
+            consumer.commitSync();
+        } catch (RebalanceInProgressException e) {
+            command.commandLine()
+                    .getErr()
+                    .println("warning: a rebalance prevented a commit; the group may receive the last records again");
         }
     }
 

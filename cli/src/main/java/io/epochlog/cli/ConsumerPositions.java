@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -17,6 +18,7 @@ final class ConsumerPositions {
     private final Consumer<?, ?> consumer;
     private final AutoOffsetResetStrategy startPolicy;
     private final Set<TopicPartition> initialPartitions;
+    private final BooleanSupplier isTopicRecreated;
     private final PrintWriter errorOutput;
     /** The partitions that start at the log start and have delivered nothing yet. Retention can still move that start. */
     private final Set<TopicPartition> partitionsAtLogStart = new HashSet<>();
@@ -26,11 +28,13 @@ final class ConsumerPositions {
             Consumer<?, ?> consumer,
             String startPolicy,
             List<TopicPartition> initialPartitions,
+            BooleanSupplier isTopicRecreated,
             PrintWriter errorOutput) {
         new AutoOffsetResetStrategy.Validator().ensureValid("auto.offset.reset", startPolicy);
         this.consumer = consumer;
         this.startPolicy = AutoOffsetResetStrategy.fromString(startPolicy);
         this.initialPartitions = Set.copyOf(initialPartitions);
+        this.isTopicRecreated = isTopicRecreated;
         this.errorOutput = errorOutput;
     }
 
@@ -45,7 +49,7 @@ final class ConsumerPositions {
             when truncation.divergentOffsets().keySet().containsAll(truncation.partitions()) ->
                 truncation.divergentOffsets().forEach((partition, divergence) -> {
                     errorOutput.printf(
-                            "warning: a forced election removed the records of %s from offset=%d on; continuing there%n",
+                            "warning: a forced election or a recreation of the topic removed the records of %s from offset=%d on; continuing there%n",
                             partition, divergence.offset());
                     consumer.seek(partition, divergence);
                 });
@@ -62,16 +66,19 @@ final class ConsumerPositions {
                 if (startPolicy.equals(AutoOffsetResetStrategy.NONE)) {
                     throw failure;
                 }
-                failure.partitions().forEach(this::seekToStart);
+                boolean appliesPolicy =
+                        !startPolicy.equals(AutoOffsetResetStrategy.EARLIEST) && !isTopicRecreated.getAsBoolean();
+                failure.partitions().forEach(partition -> seekToStart(partition, appliesPolicy));
             }
         }
     }
 
-    /** All records of a partition that was added after the command started are new. */
-    private void seekToStart(TopicPartition partition) {
-        if (!startPolicy.equals(AutoOffsetResetStrategy.EARLIEST) && initialPartitions.contains(partition)) {
+    /** All records of a partition that was added or recreated after the command started are new. */
+    private void seekToStart(TopicPartition partition, boolean appliesPolicy) {
+        if (appliesPolicy && initialPartitions.contains(partition)) {
             startPolicy
                     .timestamp()
+                    .filter(_ -> !startPolicy.equals(AutoOffsetResetStrategy.LATEST))
                     .map(timestampMs -> consumer.offsetsForTimes(Map.of(partition, timestampMs))
                             .get(partition))
                     .ifPresentOrElse(

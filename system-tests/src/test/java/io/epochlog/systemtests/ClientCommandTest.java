@@ -1,9 +1,11 @@
 package io.epochlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochlog.launcher.Installation;
+import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
@@ -11,6 +13,7 @@ import io.epochlog.systemtests.fixture.TestProcess;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +185,48 @@ class ClientCommandTest {
     }
 
     @Test
+    void consumeStartsAtTheEndByDefault() throws Exception {
+        String topic = clients.createTopic("default-start", 1);
+        clients.produceRecords(topic, 10);
+
+        assertThat(CLUSTER.runCommand("consume", topic, "--group", topic, "--until-end", "--timeout", "90s")
+                        .assertSuccess()
+                        .output())
+                .isEmpty();
+
+        assertThat(clients.fetchCommittedOffsets(topic)).isEqualTo(Map.of(new TopicPartition(topic, 0), 10L));
+    }
+
+    @Test
+    @Tag("long")
+    void idleConsumerCommitsItsStartPositionInARebalance(@TempDir Path directory) throws Exception {
+        String topic = clients.createTopic("idle-rebalance", 1);
+        clients.produceRecords(topic, 10);
+        Path config = Files.writeString(directory.resolve("client.properties"), "metadata.max.age.ms=500");
+        try (TestProcess _ = CLUSTER.createCommand(
+                        "consume", topic, "--group", topic, "--command-config", config.toString())
+                .start()) {
+            // Each added partition causes a rebalance once the command has joined its group.
+            for (int partitionCount = 2;
+                    partitionCount < 40 && !Polling.waitUntil(Duration.ofSeconds(2), () -> hasCommittedOffset(topic));
+                    partitionCount++) {
+                CLUSTER.runCommandInJvm("topic", "alter", topic, "--partitions=" + partitionCount)
+                        .assertSuccess();
+            }
+            assertThat(clients.fetchCommittedOffsets(topic)).containsEntry(new TopicPartition(topic, 0), 10L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"create", "alter"})
+    void topicCommandRefusesTwoValuesOfOneSetting(String action) {
+        assertThat(CLUSTER.runCommandInJvm(
+                                "topic", action, "two-values", "--config=retention.ms=-1", "--config=retention.ms=1")
+                        .errorOutput())
+                .contains("--config sets retention.ms more than once");
+    }
+
+    @Test
     void consumeFailsInsteadOfSkippingToTheEndAfterADeletion() throws Exception {
         String topic = clients.createTopic("deleted-position", 1);
         TopicPartition partition = new TopicPartition(topic, 0);
@@ -227,6 +272,10 @@ class ClientCommandTest {
                 .addArguments(Installation.createCommand("completion").toArray(String[]::new))
                 .run()
                 .assertFailure("standard output is incomplete");
+    }
+
+    private boolean hasCommittedOffset(String groupId) {
+        return !assertDoesNotThrow(() -> clients.fetchCommittedOffsets(groupId)).isEmpty();
     }
 
     /** Limits a producer to 100 records a second, by delaying its network thread. */
