@@ -89,6 +89,10 @@ public record ClusterSecurity(ClusterDirectory directory) {
     /** Creates the certificates and the password unless they exist, and rewrites the client settings. */
     void writeFiles(ClusterSpec spec) throws IOException {
         if (!Files.exists(getFile(PASSWORD_FILE))) {
+            if (Files.exists(getClientConfigFile()) && Files.exists(getAuthorityFile())) {
+                throw new LauncherException("%s is missing; restore it, or delete %s to replace all certificates"
+                        .formatted(getFile(PASSWORD_FILE), getFile("")));
+            }
             createCredentials(spec);
         }
         Properties properties = new Properties();
