@@ -1,5 +1,6 @@
 package io.epochlog.cli;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.LocalCluster;
 import java.io.IOException;
@@ -12,13 +13,21 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -28,6 +37,9 @@ public final class ConnectionOptions {
     private static final String BOOTSTRAP_SERVERS_KEY = "bootstrap.servers";
     private static final String DEFAULT_BOOTSTRAP_SERVERS = "127.0.0.1:9092";
     private static final int MAX_REQUEST_TIMEOUT_MS = 5_000;
+
+    /** How long the first bootstrap server is preferred to the others. */
+    private static final Duration FALLBACK_DELAY = Duration.ofMillis(250);
 
     @Option(
             names = "--bootstrap-server",
@@ -106,27 +118,55 @@ public final class ConnectionOptions {
         return Admin.create(getClientProperties());
     }
 
-    /** Fails at once if every bootstrap server refuses connections; Kafka clients would retry until their timeout. */
-    public void checkReachable() {
-        Map<String, String> failures = new LinkedHashMap<>();
-        for (String entry : getBootstrapServers().split(",", -1)) {
-            String address = entry.strip();
-            try (Socket socket = new Socket()) {
-                socket.connect(parseAddress(address), Math.clamp(timeout.toMillis(), 1, MAX_REQUEST_TIMEOUT_MS));
-                return;
-            } catch (UnknownHostException e) {
-                failures.put(address, "unknown host");
-            } catch (ConnectException e) {
-                failures.put(address, "connection refused");
-            } catch (IOException e) {
-                failures.put(address, String.valueOf(e.getMessage()));
-            }
+    /**
+     * Fails at once if every bootstrap server refuses connections; Kafka clients would retry until their timeout. Returns the
+     * servers, beginning with one that accepted a connection.
+     */
+    @CanIgnoreReturnValue
+    public List<String> checkReachable() {
+        List<String> addresses = Stream.of(getBootstrapServers().split(",", -1))
+                .map(String::strip)
+                .distinct()
+                .toList();
+        Map<String, String> failures = new ConcurrentHashMap<>();
+        List<Callable<String>> probes = new ArrayList<>();
+        for (String address : addresses) {
+            InetSocketAddress target = parseAddress(address);
+            Duration delay = probes.isEmpty() ? Duration.ZERO : FALLBACK_DELAY;
+            probes.add(() -> {
+                Thread.sleep(delay);
+                try (Socket socket = new Socket()) {
+                    socket.connect(
+                            new InetSocketAddress(target.getHostString(), target.getPort()),
+                            Math.clamp(timeout.toMillis(), 1, MAX_REQUEST_TIMEOUT_MS));
+                    return address;
+                } catch (IOException e) {
+                    failures.put(
+                            address,
+                            switch (e) {
+                                case UnknownHostException _ -> "unknown host";
+                                case ConnectException _ -> "connection refused";
+                                default -> String.valueOf(e.getMessage());
+                            });
+                    throw e;
+                }
+            });
         }
-        throw new CommandException("cannot connect to "
-                + failures.entrySet().stream()
-                        .map(failure -> failure.getKey() + " (" + failure.getValue() + ")")
-                        .collect(Collectors.joining(", "))
-                + "; check --bootstrap-server and that the cluster is running");
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            return Stream.concat(Stream.of(executor.invokeAny(probes)), addresses.stream())
+                    .distinct()
+                    .toList();
+        } catch (ExecutionException e) {
+            throw new CommandException(
+                    "cannot connect to "
+                            + addresses.stream()
+                                    .map(address -> address + " (" + failures.get(address) + ")")
+                                    .collect(Collectors.joining(", "))
+                            + "; check --bootstrap-server and that the cluster is running",
+                    e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
     }
 
     private static InetSocketAddress parseAddress(String address) {
@@ -134,7 +174,7 @@ public final class ConnectionOptions {
             String host = Utils.getHost(address);
             Integer port = Utils.getPort(address);
             if (host != null && port != null && !host.isEmpty()) {
-                return new InetSocketAddress(host, port);
+                return InetSocketAddress.createUnresolved(host, port);
             }
         } catch (IllegalArgumentException e) {
             throw new CommandException("bootstrap server '" + address + "' has a port outside 0..65535", e);

@@ -43,6 +43,9 @@ import picocli.CommandLine.Spec;
 final class ConsumeCommand implements Callable<Integer> {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
+    /** A response must arrive within the short request timeout, also at 2 Mbit/s. */
+    private static final int MAX_FETCH_BYTES = 256 << 10;
+
     @Spec
     CommandSpec command;
 
@@ -161,6 +164,7 @@ final class ConsumeCommand implements Callable<Integer> {
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        properties.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, MAX_FETCH_BYTES);
         properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
         if (groupId != null) {
             properties.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
@@ -238,7 +242,7 @@ final class ConsumeCommand implements Callable<Integer> {
             }
             if (stopsAtEnd && idleTime.compareTo(connection.getTimeout()) >= 0) {
                 throw new CommandException(
-                        "the end of topic '%s' was not reached: no record arrived for %d ms (see --timeout)"
+                        "the end of topic '%s' was not reached: no record arrived for %d ms (see --timeout; on a slow network, raise request.timeout.ms with --command-config)"
                                 .formatted(topic, idleTime.toMillis()));
             }
         }

@@ -102,7 +102,7 @@ final class BrokerAwaitSafeStopCommand implements Runnable {
             for (int index = 0; index < topic.partitions().size(); index++) {
                 PartitionState partition = topic.partitions().get(index);
                 long remainingCount = partition.isr().stream()
-                        .filter(member -> !stoppingIds.contains(member.brokerId()) && cluster.isLive(member))
+                        .filter(member -> !stoppingIds.contains(member.brokerId()) && writable.isReachable(member))
                         .filter(member -> !controllers.diskFullBrokerIds().contains(member.brokerId()))
                         .count();
                 if (Collections.disjoint(partition.replicas(), stoppingIds)) {

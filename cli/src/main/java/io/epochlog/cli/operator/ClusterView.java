@@ -13,7 +13,6 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +44,7 @@ final class ClusterView {
 
     /** Connects, runs {@code action} and disconnects. */
     static <T> T queryCluster(ConnectionOptions connection, Function<ClusterView, T> action) {
-        connection.checkReachable();
-        List<Endpoint> bootstrapBrokers = Arrays.stream(
-                        connection.getBootstrapServers().split(",", -1))
-                .map(String::strip)
+        List<Endpoint> bootstrapBrokers = connection.checkReachable().stream()
                 .map(ClusterView::parseEndpoint)
                 .toList();
         try (OperatorClient client = new OperatorClient(connection.getClientProperties(), connection.getTimeout())) {

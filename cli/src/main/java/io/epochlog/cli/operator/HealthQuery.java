@@ -19,7 +19,7 @@ import org.apache.kafka.common.TopicPartitionInfo;
 
 /**
  * Collects one {@link HealthReport}. It uses operator requests, because Kafka's Metadata omits the topics that the caller's
- * ACLs hide. Without an active controller nobody records failures, so a broker that does not answer then counts as down.
+ * ACLs hide. A broker that does not answer counts as down: controllers do not watch its Kafka port, and none may be active.
  */
 final class HealthQuery {
     private final ClusterView view;
@@ -37,7 +37,8 @@ final class HealthQuery {
         List<Topic> topics = view.fetchAllTopics();
         WritablePartitions writable = new WritablePartitions(view, topics);
         for (BrokerState broker : view.getBrokers()) {
-            if (broker.live() && (controllers.activeId() != null || writable.hasAnswered(broker.identity()))) {
+            if (writable.isReachable(broker.identity())
+                    && (controllers.activeId() != null || writable.hasAnswered(broker.identity()))) {
                 liveBrokers.add(broker.identity());
             }
         }

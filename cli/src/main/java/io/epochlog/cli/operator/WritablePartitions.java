@@ -20,6 +20,7 @@ final class WritablePartitions {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    private final Set<BrokerIncarnation> reachableBrokers = new HashSet<>();
     private final Set<BrokerIncarnation> answeringBrokers = new HashSet<>();
     private final Set<PartitionId> writableIds = new HashSet<>();
 
@@ -37,6 +38,11 @@ final class WritablePartitions {
                 allWritable -> allWritable);
     }
 
+    /** Returns whether the broker is live and answers on its Kafka port. */
+    boolean isReachable(BrokerIncarnation broker) {
+        return reachableBrokers.contains(broker);
+    }
+
     boolean hasAnswered(BrokerIncarnation broker) {
         return answeringBrokers.contains(broker);
     }
@@ -48,6 +54,12 @@ final class WritablePartitions {
     }
 
     private void askBroker(ClusterView view, BrokerState broker) {
+        // Every release answers this request.
+        if (!isReachable(broker.identity())
+                && view.askBroker(broker.identity().brokerId(), new OperatorRequest.DescribeReplicas(List.of()))
+                        != null) {
+            reachableBrokers.add(broker.identity());
+        }
         if (view.askBroker(broker.identity().brokerId(), new OperatorRequest.ListWritablePartitions())
                 instanceof OperatorResponse.WritablePartitions(List<PartitionId> partitionIds)) {
             answeringBrokers.add(broker.identity());

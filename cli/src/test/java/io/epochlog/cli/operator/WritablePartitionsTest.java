@@ -34,6 +34,14 @@ final class WritablePartitionsTest {
         assertThat(findStopProblem()).get().asString().contains("events-0 with 1 of min.insync.replicas=2");
     }
 
+    @Test
+    void brokerThatClientsCannotReachIsNeitherHealthyNorSafe() {
+        cluster.unreachableBrokerIds.add(1);
+        assertThat(fetchHealth().missingBrokers()).containsExactly(1);
+        assertThat(fetchHealth().offlinePartitions()).containsExactly("events-0");
+        assertThat(findStopProblem()).get().asString().contains("events-0 with 1 of min.insync.replicas=2");
+    }
+
     private ClusterHealth fetchHealth() {
         return new HealthQuery(cluster.connectView()).fetchReport(TIMEOUT).cluster();
     }
