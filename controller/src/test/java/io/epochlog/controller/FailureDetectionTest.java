@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are simulated, with a one-way delay of up to 0.5 ms. */
 class FailureDetectionTest {
@@ -20,6 +22,23 @@ class FailureDetectionTest {
 
     private final TestCluster cluster = new TestCluster(3);
     private final PartitionId partitionId = cluster.createPartition(1, 2, 3);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void controllerWithHungDiskCountsAsFailedUntilItsWriteCompletes(boolean isActive) {
+        TestCluster smallCluster = new TestCluster(3);
+        int hungId = TestCluster.CONTROLLER_IDS.stream().filter(id -> (id == smallCluster.getActiveId()) == isActive).findFirst().orElseThrow();
+        smallCluster.simulation.getNode(hungId).stallLoops("raft", 10_000);
+        smallCluster.createTopic("events", 1);
+
+        smallCluster.runForMs(6_000);
+        assertThat(smallCluster.sendRequest(new ControllerRequest.DescribeControllers())).hasFieldOrPropertyWithValue("failedControllerIds", List.of(hungId));
+        assertThat(smallCluster.controllers.get(hungId).isCaughtUp()).isFalse();
+
+        smallCluster.runForMs(5_000);
+        assertThat(smallCluster.sendRequest(new ControllerRequest.DescribeControllers())).hasFieldOrPropertyWithValue("failedControllerIds", List.of());
+        assertThat(smallCluster.controllers.get(hungId).isCaughtUp()).isTrue();
+    }
 
     @Test
     void startsNewEpochWithinMillisecondsOfKill() {

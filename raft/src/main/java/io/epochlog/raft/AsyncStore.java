@@ -26,6 +26,8 @@ import java.util.function.Supplier;
  * <p>The log thread writes one batch at a time, in order, with one sync. The snapshot thread writes snapshots.
  */
 final class AsyncStore implements RaftStore {
+    private static final long HUNG_WRITE_MS = 5_000;
+
     private final EventLoop loop;
     private final EventLoop logLoop;
     private final EventLoop snapshotLoop;
@@ -40,6 +42,7 @@ final class AsyncStore implements RaftStore {
     private int durableTerm;
     private long queuedWriteCount;
     private long durableWriteCount;
+    private long batchStartMs;
     private int pendingInstallCount;
     private boolean batchInProgress;
     private boolean possiblyRestored;
@@ -77,6 +80,10 @@ final class AsyncStore implements RaftStore {
     /** {@code listener} runs just before MicroRaft drops the entries through an index from memory. */
     void setCompactionListener(LongConsumer listener) {
         compactionListener = listener;
+    }
+
+    boolean isWriteHung() {
+        return batchInProgress && loop.getMonotonicMs() - batchStartMs > HUNG_WRITE_MS;
     }
 
     boolean hasPendingWrites() {
@@ -197,6 +204,7 @@ final class AsyncStore implements RaftStore {
         List<DiskAction> batch = nextBatch;
         nextBatch = new ArrayList<>();
         batchInProgress = true;
+        batchStartMs = loop.getMonotonicMs();
         runOnDiskThread(logLoop, () -> {
             long startNanos = logLoop.getMonotonicNanos();
             for (DiskAction write : batch) {

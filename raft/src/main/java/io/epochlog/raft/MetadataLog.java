@@ -60,7 +60,7 @@ public interface MetadataLog {
     /** Records on the disk that this node's log is not that of a backup. */
     void clearRestore();
 
-    /** Returns the other voters that do not answer this one, or have not joined the quorum since they started. */
+    /** Returns the other voters that do not answer this one, or have not joined the quorum since they started, and any voter whose disk is hung. */
     List<Integer> listFailedPeerIds();
 
     /** Returns the other voters that have failed, or that negotiated a version below {@code protocolVersion}. */

@@ -30,6 +30,11 @@ sealed interface PeerMessage {
             return catchUpState != null && catchUpState.caughtUp();
         }
 
+        /** Returns whether the sender waits for its disk, either to catch up or because a write is hung. */
+        boolean isBlockedOnDisk() {
+            return syncing && catchUpState != null && !catchUpState.caughtUp();
+        }
+
         int getFenceTerm() {
             return catchUpState == null ? 0 : catchUpState.fenceTerm();
         }

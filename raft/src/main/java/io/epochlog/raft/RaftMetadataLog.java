@@ -82,7 +82,7 @@ public final class RaftMetadataLog implements MetadataLog {
 
     @Override
     public boolean isCaughtUp() {
-        return findJoinedVoter().map(JoinedVoter::isCaughtUp).orElse(false);
+        return findJoinedVoter().map(JoinedVoter::isCaughtUp).orElse(false) && !isBlockedOnDisk(config.localId());
     }
 
     @Override
@@ -128,7 +128,7 @@ public final class RaftMetadataLog implements MetadataLog {
 
     @Override
     public List<Integer> listFailedPeerIds() {
-        return listPeerIdsWithoutVersion(0);
+        return listVoterIds().stream().filter(id -> isBlockedOnDisk(id) || (id != config.localId() && !isJoinedPeer(id, 0))).toList();
     }
 
     @Override
@@ -136,6 +136,10 @@ public final class RaftMetadataLog implements MetadataLog {
         return listVoterIds().stream()
                 .filter(id -> id != config.localId() && !isJoinedPeer(id, protocolVersion))
                 .toList();
+    }
+
+    private boolean isBlockedOnDisk(int voterId) {
+        return voter != null && (voterId == config.localId() ? voter.getContext().store().isWriteHung() : voter.getContext().links().hasStatus(voterId, PeerMessage.Status::isBlockedOnDisk));
     }
 
     private boolean isJoinedPeer(int peerId, int minProtocolVersion) {
@@ -160,9 +164,9 @@ public final class RaftMetadataLog implements MetadataLog {
         metrics.registerGauge("raft_commit_index", "Last committed index", this::getCommitIndex);
         metrics.registerGauge(
                 "raft_failed_peers",
-                "Other voters that are silent or have not joined",
+                "Voters that are silent, have not joined or have a hung disk",
                 () -> listFailedPeerIds().size());
         metrics.registerGauge("raft_leader_id", "Node ID of the presumed leader, or -1", this::getLeaderId);
-        metrics.registerGauge("raft_caught_up", "1 once caught up since the start", () -> isCaughtUp() ? 1 : 0);
+        metrics.registerGauge("raft_caught_up", "1 once caught up since the start, unless the disk is hung", () -> isCaughtUp() ? 1 : 0);
     }
 }
