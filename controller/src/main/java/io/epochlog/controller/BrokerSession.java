@@ -74,6 +74,10 @@ final class BrokerSession {
         }
     }
 
+    boolean hasIdentity() {
+        return identity != null;
+    }
+
     /** Returns the incarnation on this connection if the metadata has it as live, and otherwise null. */
     @Nullable
     BrokerIncarnation findLiveIdentity() {

@@ -215,7 +215,11 @@ final class ControlService {
                 refusing = !reportListener.test(report);
             }
             if (session != null && !refusing) {
+                boolean wasIdentified = session.hasIdentity();
                 session.handleMessage(message);
+                if (!wasIdentified && session.hasIdentity()) {
+                    closeEarlierLinks();
+                }
             } else if (message instanceof BrokerMessage.Ping) {
                 sendStandbyStatus();
             }
@@ -228,6 +232,19 @@ final class ControlService {
             if (session != null) {
                 announceElections(session.findLiveIdentity());
                 session.handleClose();
+            }
+        }
+
+        /** The broker resends its requests on this link, so a copy that an earlier link still delivers could undo later ones. */
+        private void closeEarlierLinks() {
+            List<Link> earlierLinks = links.stream()
+                    .takeWhile(link -> !link.equals(this))
+                    .filter(link -> link.connection.getRemoteNodeId() == connection.getRemoteNodeId())
+                    .toList();
+            for (Link link : earlierLinks) {
+                link.connection.close();
+                reports.removeReport(link.connection);
+                links.remove(link);
             }
         }
 

@@ -34,6 +34,7 @@ final class SimulatedConnection implements PeerConnection {
     private boolean endOfStreamQueued;
     private boolean resetQueued;
     private boolean blackholed;
+    private boolean suspended;
     private boolean deliveryScheduled;
 
     @SuppressWarnings("EnumOrdinal") // PeerService defines its ordinals as wire values.
@@ -151,9 +152,14 @@ final class SimulatedConnection implements PeerConnection {
         }
     }
 
+    void setSuspended(boolean value) {
+        suspended = value;
+        scheduleDelivery();
+    }
+
     void scheduleDelivery() {
         Segment next = inFlight.peek();
-        if (next != null && remoteEnd != null && !deliveryScheduled) {
+        if (next != null && remoteEnd != null && !deliveryScheduled && !suspended) {
             deliveryScheduled = true;
             long nowNanos = simulation.getNowNanos();
             long partialNanos =

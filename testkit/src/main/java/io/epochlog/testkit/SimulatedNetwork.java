@@ -95,6 +95,13 @@ public final class SimulatedNetwork {
         refusedLinks.addAll(List.of(new Link(firstId, secondId), new Link(secondId, firstId)));
     }
 
+    /** Holds the segments of the existing connections between two nodes until the result is run. New connections work. */
+    public Runnable suspendConnections(int firstId, int secondId) {
+        List<SimulatedConnection> suspendedConnections = findConnections(firstId, secondId);
+        suspendedConnections.forEach(connection -> connection.setSuspended(true));
+        return () -> suspendedConnections.forEach(connection -> connection.setSuspended(false));
+    }
+
     /** Makes the existing connections between two nodes silent forever. New connections work. */
     public void blackholeConnections(int firstId, int secondId) {
         findConnections(firstId, secondId).forEach(SimulatedConnection::blackhole);
