@@ -19,5 +19,10 @@ round trip. Feature version 3 replicates the changes.
 It also had 9 of 20 consecutive setting changes refused, because it picks a random connection. Its own settings and ACLs now wait 2 s for a
 disconnect instead; `kafkaPythonWhoseDisconnectIsDelayedDoesNotReplaceItsLaterSetting` is expected to fail.
 Waiting for a FIN does not help with librdkafka. A connection's last response proves nothing about a pipelined
-request. Not covered: a late request that conflicts with no change (such as DeleteRecords to the high watermark), a setting sent before its
-topic first existed, and the requests that group coordinators execute.
+request. [Requests that conflict with no change](bug-delayed-purge.md) have another rule.
+
+**Long-lived librdkafka clients** got that refusal in plain use, for example for deleting a topic that another client had created. Accepting it would also
+accept a delayed deletion. Instead, the admin broker closes such a client's idle connection after another's change, so that its next request opens a new
+one (`closesIdleAdminConnectionOfLibrdkafkaAfterForeignChange`). librdkafka logs that disconnect, and a request that crosses it fails. A connection that is in use
+or younger than 10 s stays open, because librdkafka would double its reconnect backoff. So do those to other brokers, which carry DeleteRecords, because it
+would report all brokers as down. These cases keep the refusal.

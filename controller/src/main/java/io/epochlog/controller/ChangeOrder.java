@@ -99,10 +99,11 @@ final class ChangeOrder {
     private void addRecordDeletion(ControllerRequest.DeleteRecords delete) {
         checkNotRecreated(delete.partitionId().topicId());
         String resource = "the log start of partition=" + delete.partitionId();
+        UUID resourceHash = RecentChanges.createLogStartHash(computeHash(resource));
         if (delete.toHighWatermark()) {
-            addChange(resource, delete.offset());
+            addChange(resource, resourceHash, delete.offset());
         } else {
-            recordChange(resource, computeHash(String.valueOf(delete.offset())));
+            recordChange(resource, resourceHash, computeHash(String.valueOf(delete.offset())));
         }
     }
 
@@ -118,39 +119,44 @@ final class ChangeOrder {
     /** The broker resolved the topic's name only when the request arrived. */
     private void checkNotRecreated(UUID topicId) {
         findTopicName(topicId).map(ChangeOrder::describeDeletion).ifPresent(resource -> {
-            if (findConcurrentChange(resource) != null) {
+            if (isForeignChange(findConcurrentChange(resource, computeHash(resource)))) {
                 throw createConflict(resource);
             }
         });
     }
 
     private void addChange(String resource, Object value) {
-        UUID valueHash = computeHash(value.toString());
-        ControllerRecord.AddChange concurrent = findConcurrentChange(resource);
-        if (concurrent != null
-                && !concurrent.valueHash().equals(valueHash)
-                && !(origin != null
-                        && origin.overridesSameClient()
-                        && origin.clientHash() == concurrent.clientHash())) {
-            throw createConflict(resource);
-        }
-        recordChange(resource, valueHash);
+        addChange(resource, computeHash(resource), value);
     }
 
-    private void recordChange(String resource, UUID valueHash) {
+    private void addChange(String resource, UUID resourceHash, Object value) {
+        UUID valueHash = computeHash(value.toString());
+        ControllerRecord.AddChange concurrent = findConcurrentChange(resource, resourceHash);
+        if (concurrent != null && !concurrent.valueHash().equals(valueHash) && isForeignChange(concurrent)) {
+            throw createConflict(resource);
+        }
+        recordChange(resource, resourceHash, valueHash);
+    }
+
+    private boolean isForeignChange(ControllerRecord.@Nullable AddChange concurrent) {
+        return concurrent != null
+                && !(origin != null && origin.overridesSameClient() && origin.clientHash() == concurrent.clientHash());
+    }
+
+    private void recordChange(String resource, UUID resourceHash, UUID valueHash) {
         // Repeating another connection's value does not entitle this connection's next request to replace it.
-        long connectionId = origin == null || findConcurrentChange(resource) != null
+        long connectionId = origin == null || findConcurrentChange(resource, resourceHash) != null
                 ? RecentChanges.NO_CONNECTION
                 : origin.connectionId();
         records.add(new ControllerRecord.AddChange(
-                computeHash(resource),
+                resourceHash,
                 valueHash,
                 connectionId,
                 origin == null ? 0 : origin.clientHash(),
                 state.getImage().getIndex()));
     }
 
-    private ControllerRecord.@Nullable AddChange findConcurrentChange(String resource) {
+    private ControllerRecord.@Nullable AddChange findConcurrentChange(String resource, UUID resourceHash) {
         if (origin == null) {
             return null;
         }
@@ -159,7 +165,7 @@ final class ChangeOrder {
                         < state.getImage().getGeneration()) {
             throw createConflict(resource);
         }
-        return state.getRecentChanges().findConcurrentChange(computeHash(resource), origin);
+        return state.getRecentChanges().findConcurrentChange(resourceHash, origin);
     }
 
     private Optional<String> findTopicName(UUID topicId) {

@@ -120,6 +120,44 @@ class ChangeOrderTest {
         assertAccepted(origin, createRetentionChange(topicId, 1_000));
     }
 
+    @Test
+    void ignoresCopyOfResentChangeOnReplacedControllerConnection() {
+        UUID topicId = cluster.createTopic("events", 1);
+        RequestOrigin origin = openConnection();
+        List<Runnable> resumeTasks = TestCluster.CONTROLLER_IDS.stream()
+                .map(controllerId -> cluster.simulation.getNetwork().suspendConnections(1, controllerId))
+                .toList();
+        assertAccepted(origin, createRetentionChange(topicId, 1_000));
+        assertAccepted(origin, createRetentionChange(topicId, -1));
+
+        resumeTasks.forEach(Runnable::run);
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getImage().findTopic(topicId).config().getRetentionMs())
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void recordDeletionsOfManyPartitionsEvictNoOtherChange() {
+        UUID largeTopicId = cluster.createTopic("large", 10_000);
+        UUID smallTopicId = cluster.createTopic("small", 2);
+        RequestOrigin firstLeaderConnection = openConnection();
+        RequestOrigin secondLeaderConnection = openConnection();
+        for (int index = 0; index < 10_000; index++) {
+            cluster.getBroker(1)
+                    .client
+                    .sendClientChange(
+                            createRecordDeletion(largeTopicId, index),
+                            firstLeaderConnection,
+                            () -> false,
+                            10_000,
+                            _ -> {});
+        }
+
+        assertAccepted(firstLeaderConnection, createRecordDeletion(smallTopicId, 0));
+        assertAccepted(secondLeaderConnection, createRecordDeletion(smallTopicId, 1));
+    }
+
     /** The controller receives the same as for a deletion that this client sent before the recreation. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
@@ -156,6 +194,12 @@ class ChangeOrderTest {
     private static ControllerRequest createRetentionChange(UUID topicId, long retentionMs) {
         return new ControllerRequest.AlterTopicSettings(
                 topicId, Map.of("retention.ms", String.valueOf(retentionMs)), List.of(), false);
+    }
+
+    private ControllerRequest createRecordDeletion(UUID topicId, int partitionIndex) {
+        PartitionId partitionId = new PartitionId(topicId, partitionIndex);
+        return new ControllerRequest.DeleteRecords(
+                partitionId, cluster.getPartition(partitionId).epoch(), 1);
     }
 
     private void assertAccepted(RequestOrigin origin, ControllerRequest request) {

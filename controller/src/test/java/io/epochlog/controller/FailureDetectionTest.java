@@ -27,16 +27,21 @@ class FailureDetectionTest {
     @ValueSource(booleans = {false, true})
     void controllerWithHungDiskCountsAsFailedUntilItsWriteCompletes(boolean isActive) {
         TestCluster smallCluster = new TestCluster(3);
-        int hungId = TestCluster.CONTROLLER_IDS.stream().filter(id -> (id == smallCluster.getActiveId()) == isActive).findFirst().orElseThrow();
+        int hungId = TestCluster.CONTROLLER_IDS.stream()
+                .filter(id -> (id == smallCluster.getActiveId()) == isActive)
+                .findFirst()
+                .orElseThrow();
         smallCluster.simulation.getNode(hungId).stallLoops("raft", 10_000);
         smallCluster.createTopic("events", 1);
 
         smallCluster.runForMs(6_000);
-        assertThat(smallCluster.sendRequest(new ControllerRequest.DescribeControllers())).hasFieldOrPropertyWithValue("failedControllerIds", List.of(hungId));
+        assertThat(smallCluster.sendRequest(new ControllerRequest.DescribeControllers()))
+                .hasFieldOrPropertyWithValue("failedControllerIds", List.of(hungId));
         assertThat(smallCluster.controllers.get(hungId).isCaughtUp()).isFalse();
 
         smallCluster.runForMs(5_000);
-        assertThat(smallCluster.sendRequest(new ControllerRequest.DescribeControllers())).hasFieldOrPropertyWithValue("failedControllerIds", List.of());
+        assertThat(smallCluster.sendRequest(new ControllerRequest.DescribeControllers()))
+                .hasFieldOrPropertyWithValue("failedControllerIds", List.of());
         assertThat(smallCluster.controllers.get(hungId).isCaughtUp()).isTrue();
     }
 

@@ -99,7 +99,9 @@ final class LocalVoter implements PeerLink.Listener {
                 new CatchUpState(
                         context.guard().getFenceTerm(),
                         context.store().getDurableTerm(),
-                        joined != null && joined.isCaughtUp() && !context.store().isWriteHung(),
+                        joined != null
+                                && joined.isCaughtUp()
+                                && !context.store().isWriteHung(),
                         diskFlagged,
                         membership,
                         context.memberships().isLatestDurable()));

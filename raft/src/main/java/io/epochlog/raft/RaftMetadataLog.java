@@ -128,7 +128,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
     @Override
     public List<Integer> listFailedPeerIds() {
-        return listVoterIds().stream().filter(id -> isBlockedOnDisk(id) || (id != config.localId() && !isJoinedPeer(id, 0))).toList();
+        return listVoterIds().stream()
+                .filter(id -> isBlockedOnDisk(id) || (id != config.localId() && !isJoinedPeer(id, 0)))
+                .toList();
     }
 
     @Override
@@ -139,7 +141,10 @@ public final class RaftMetadataLog implements MetadataLog {
     }
 
     private boolean isBlockedOnDisk(int voterId) {
-        return voter != null && (voterId == config.localId() ? voter.getContext().store().isWriteHung() : voter.getContext().links().hasStatus(voterId, PeerMessage.Status::isBlockedOnDisk));
+        return voter != null
+                && (voterId == config.localId()
+                        ? voter.getContext().store().isWriteHung()
+                        : voter.getContext().links().hasStatus(voterId, PeerMessage.Status::isBlockedOnDisk));
     }
 
     private boolean isJoinedPeer(int peerId, int minProtocolVersion) {
@@ -167,6 +172,9 @@ public final class RaftMetadataLog implements MetadataLog {
                 "Voters that are silent, have not joined or have a hung disk",
                 () -> listFailedPeerIds().size());
         metrics.registerGauge("raft_leader_id", "Node ID of the presumed leader, or -1", this::getLeaderId);
-        metrics.registerGauge("raft_caught_up", "1 once caught up since the start, unless the disk is hung", () -> isCaughtUp() ? 1 : 0);
+        metrics.registerGauge(
+                "raft_caught_up",
+                "1 once caught up since the start, unless the disk is hung",
+                () -> isCaughtUp() ? 1 : 0);
     }
 }

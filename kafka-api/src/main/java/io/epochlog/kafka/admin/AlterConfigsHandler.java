@@ -56,7 +56,7 @@ public final class AlterConfigsHandler {
             Exchange exchange,
             IncrementalAlterConfigsRequestData request,
             Consumer<IncrementalAlterConfigsResponseData> callback) {
-        context.refreshImageIfAwaited(exchange, imageCurrent -> {
+        context.confirmRequestAndRefreshImage(exchange, imageCurrent -> {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
             ChangeForwarder forwarder = new ChangeForwarder(exchange, 0);

@@ -11,6 +11,8 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -35,7 +37,8 @@ public final class DeleteRecordsHandler {
     }
 
     public void handleRequest(Exchange exchange, DeleteRecordsRequestData request) {
-        context.refreshImageIfAwaited(exchange, _ -> {
+        Map<PartitionLeader, Long> arrivalOffsets = collectHighWatermarks(request);
+        Consumer<Boolean> executeRequest = _ -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
             ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
@@ -59,19 +62,43 @@ public final class DeleteRecordsHandler {
                         continue;
                     }
                     barrier.addPart();
-                    startDeletion(topic, partition, forwarder, result, error -> {
+                    startDeletion(topic, partition, arrivalOffsets, forwarder, result, error -> {
                         result.setErrorCode(error.code());
                         barrier.completePart();
                     });
                 }
             }
             barrier.completePart();
-        });
+        };
+        if (request.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(partition -> partition.offset() == DeleteRecordsRequest.HIGH_WATERMARK)) {
+            context.confirmRequestAndRefreshImage(exchange, executeRequest);
+        } else {
+            context.refreshImageIfAwaited(exchange, executeRequest);
+        }
+    }
+
+    /** The client can give up while the broker waits for the controller, so no record that commits meanwhile is deleted. */
+    private Map<PartitionLeader, Long> collectHighWatermarks(DeleteRecordsRequestData request) {
+        Map<PartitionLeader, Long> offsets = new HashMap<>();
+        for (DeleteRecordsTopic requested : request.topics()) {
+            Topic topic = context.getImage().findTopic(requested.name());
+            for (DeleteRecordsPartition partition : requested.partitions()) {
+                PartitionLeader leader =
+                        context.leaders().findServingLeader(topic, partition.partitionIndex(), LeaderResolver.NO_EPOCH);
+                if (leader != null && leader.isEpochCommitted()) {
+                    offsets.put(leader, leader.getLog().getHighWatermark());
+                }
+            }
+        }
+        return offsets;
     }
 
     private void startDeletion(
             @Nullable Topic topic,
             DeleteRecordsPartition partition,
+            Map<PartitionLeader, Long> arrivalOffsets,
             ChangeForwarder forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
@@ -83,12 +110,12 @@ public final class DeleteRecordsHandler {
             callback.accept(
                     context.leaders().explainRefusal(topic, partition.partitionIndex(), LeaderResolver.NO_EPOCH));
         } else if (isKnownCommitted(leader, partition.offset())) {
-            commitDeletion(leader, partition.offset(), forwarder, result, callback);
+            commitDeletion(leader, partition.offset(), arrivalOffsets, forwarder, result, callback);
         } else {
             EpochCommitWaiter.awaitEpochCommit(
                     context.getLoop(),
                     leader,
-                    () -> commitDeletion(leader, partition.offset(), forwarder, result, callback));
+                    () -> commitDeletion(leader, partition.offset(), arrivalOffsets, forwarder, result, callback));
         }
     }
 
@@ -105,6 +132,7 @@ public final class DeleteRecordsHandler {
     private void commitDeletion(
             PartitionLeader leader,
             long requestedOffset,
+            Map<PartitionLeader, Long> arrivalOffsets,
             ChangeForwarder forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
@@ -113,7 +141,9 @@ public final class DeleteRecordsHandler {
             return;
         }
         long highWatermark = leader.getLog().getHighWatermark();
-        long offset = requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK ? highWatermark : requestedOffset;
+        long offset = requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK
+                ? arrivalOffsets.getOrDefault(leader, highWatermark)
+                : requestedOffset;
         if (offset < 0 || offset > highWatermark) {
             callback.accept(Errors.OFFSET_OUT_OF_RANGE);
             return;

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
+import io.epochlog.kafka.session.AdminConnectionCloser;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ResponseFrame;
@@ -173,18 +174,15 @@ public final class MetadataHandler {
 
     /**
      * Clients send admin requests to the broker that is named as controller. Every live broker forwards them. All brokers name
-     * the same one to librdkafka, which keeps its requests on one connection: the controller refuses a change that conflicts
-     * with one from another connection, and librdkafka does not retry it.
+     * the same one to non-Java clients, which keeps their requests on one connection: the controller refuses a change that conflicts
+     * with one from another connection, and they do not retry it.
      */
     private int chooseAdminBroker(MetadataImage image, Session session) {
         BrokerState self = image.findBroker(context.runtime().nodeId());
-        if (self != null && self.live() && !session.isLibrdkafkaClient()) {
+        if (self != null && self.live() && session.isJavaClient()) {
             return self.identity().brokerId();
         }
-        return image.getBrokers().stream()
-                .filter(BrokerState::live)
-                .mapToInt(broker -> broker.identity().brokerId())
-                .findFirst()
+        return AdminConnectionCloser.findAdminBrokerId(image)
                 .orElse(context.runtime().nodeId());
     }
 

@@ -26,6 +26,12 @@ public record BrokerContext(
         TimerWheel timers) {
     private static final long MAX_CONTROLLER_TIMEOUT_MS = 120_000;
 
+    /** Below this delay, no client has given up on its request. */
+    private static final long MIN_CLIENT_TIMEOUT_MS = 1_000;
+
+    /** The FIN behind a retransmitted request follows within a round trip or one retransmission timeout. */
+    private static final long FIN_WAIT_MS = 500;
+
     public EventLoop getLoop() {
         return runtime.loop();
     }
@@ -40,6 +46,22 @@ public record BrokerContext(
                 callback.accept(imageCurrent);
             }
         });
+    }
+
+    /**
+     * Like {@link #refreshImageIfAwaited}, for a request that can delete later records without conflicting with any change. On an
+     * idle connection, its client may have given up on it. The Java client, which has one request in flight, repeats it on a new
+     * connection if it still waits. Other clients repeat nothing, so only their disconnect is awaited.
+     */
+    public void confirmRequestAndRefreshImage(Exchange exchange, Consumer<Boolean> callback) {
+        Session session = exchange.getSession();
+        if (exchange.getStartMs() - session.getLastAnsweredRequestMs() < MIN_CLIENT_TIMEOUT_MS) {
+            refreshImageIfAwaited(exchange, callback);
+        } else if (session.isJavaClient()) {
+            session.closeConnection();
+        } else {
+            getLoop().scheduleMs(FIN_WAIT_MS, () -> refreshImageIfAwaited(exchange, callback));
+        }
     }
 
     public MetadataImage getImage() {

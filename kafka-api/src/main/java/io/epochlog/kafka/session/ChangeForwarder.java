@@ -22,11 +22,12 @@ public final class ChangeForwarder {
     private final Exchange exchange;
     private final Session session;
     private final BrokerContext context;
-    private final long deadlineMs;
+    private long deadlineMs;
     private final List<Change> unsentChanges = new ArrayList<>();
     private long checkedImageIndex;
     private boolean conflicting;
     private boolean overridesSameClient;
+    private boolean disconnectWaitDue;
 
     /** A {@code clientTimeoutMs} that is not positive selects the default. */
     public ChangeForwarder(Exchange exchange, int clientTimeoutMs) {
@@ -62,30 +63,39 @@ public final class ChangeForwarder {
     }
 
     /**
-     * kafka-python sends settings and ACLs over any of its connections, so its own changes conflict, and it repeats none. It
-     * disconnects when a request times out, so such a request is executed if the connection stays open.
+     * kafka-python, aiokafka and sarama send these changes over any of their connections, so their own changes conflict, and they
+     * repeat none. Such a request is executed if the connection stays open. Java repeats it, and librdkafka uses one connection.
      */
     private boolean canAwaitDisconnect(List<Change> changes) {
-        return session.isKafkaPython()
+        return !session.isJavaClient()
+                && !session.isLibrdkafkaClient()
                 && !overridesSameClient
                 && changes.stream()
                         .map(Change::request)
                         .allMatch(request -> request instanceof ControllerRequest.AlterTopicSettings
-                                || request instanceof ControllerRequest.AlterAcls);
+                                || request instanceof ControllerRequest.AlterAcls
+                                || request instanceof ControllerRequest.CreateTopic
+                                || request instanceof ControllerRequest.DeleteTopic
+                                || request instanceof ControllerRequest.AddPartitions);
     }
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
     private void checkChanges(List<Change> changes) {
         long imageIndex = context.getImage().getIndex();
-        boolean needsCheck = changes.size() > 1 || canAwaitDisconnect(changes);
+        boolean needsCheck = changes.size() > 1 || disconnectWaitDue || canAwaitDisconnect(changes);
         List<ControllerReply> failures = new ArrayList<>();
         CompletionBarrier checks = new CompletionBarrier(() -> {
-            if (failures.isEmpty()) {
+            if (failures.isEmpty() && disconnectWaitDue) {
+                disconnectWaitDue = false;
+                deadlineMs += DISCONNECT_WAIT_MS;
+                context.getLoop().scheduleMs(DISCONNECT_WAIT_MS, () -> checkChanges(changes));
+            } else if (failures.isEmpty()) {
                 checkedImageIndex = needsCheck ? imageIndex : 0;
                 changes.forEach(change -> sendRequest(change.request(), false, reply -> completeChange(change, reply)));
             } else if (isConflict(failures.getFirst()) && canAwaitDisconnect(changes)) {
                 overridesSameClient = true;
-                context.getLoop().scheduleMs(DISCONNECT_WAIT_MS, () -> checkChanges(changes));
+                disconnectWaitDue = true;
+                checkChanges(changes);
             } else {
                 changes.forEach(change -> completeChange(change, failures.getFirst()));
             }

@@ -60,6 +60,8 @@ public final class Session implements ClientSession {
     private final RetryTimestamps retryTimestamps = new RetryTimestamps();
     private long unansweredBytes;
     private long unsentBytes;
+    private final long acceptedMs;
+    private long lastAnsweredRequestMs;
 
     /** Completed exchanges whose responses must not wait for others. */
     private int urgentResponseCount;
@@ -71,6 +73,7 @@ public final class Session implements ClientSession {
     private boolean saramaClient;
     private boolean readingPaused;
     private boolean suspended;
+    private boolean groupRequestReceived;
     private boolean requestReceived;
     private boolean queued;
     private boolean closed;
@@ -89,6 +92,8 @@ public final class Session implements ClientSession {
         this.registry = registry;
         this.decoder = decoder;
         this.connection = connection;
+        acceptedMs = context.getLoop().getMonotonicMs();
+        lastAnsweredRequestMs = acceptedMs;
         authentication = new Authentication(connection);
         initialImageIndex = context.controller().getImageIndexForNewConnection();
         diskReads = new DiskReadQueue(context.budget().diskReads());
@@ -185,6 +190,19 @@ public final class Session implements ClientSession {
         return unansweredBytes;
     }
 
+    long getAcceptedMs() {
+        return acceptedMs;
+    }
+
+    /** Returns when the last answered request started, or when the connection was accepted. */
+    long getLastAnsweredRequestMs() {
+        return lastAnsweredRequestMs;
+    }
+
+    boolean isProducerOrConsumer() {
+        return producer || groupRequestReceived || consumerState.getFetchState() != null;
+    }
+
     public boolean isTransportCongested() {
         return connection.isTransportCongested();
     }
@@ -234,6 +252,9 @@ public final class Session implements ClientSession {
         retryTimestamps.setSoftwareName(name);
         librdkafkaClient = name.contains("rdkafka") || name.startsWith("confluent-kafka");
         javaClient = name.equals("apache-kafka-java");
+        if (librdkafkaClient && !closed) {
+            registry.addLibrdkafkaSession(this);
+        }
     }
 
     public boolean isClosed() {
@@ -317,6 +338,7 @@ public final class Session implements ClientSession {
             registry.addSession(this);
         }
         recordArrival(exchange);
+        groupRequestReceived |= exchange.isGroupConsumerRequest();
         waitingExchanges.addLast(exchange);
         startWaitingExchanges();
         if (admission != null) {
@@ -468,6 +490,7 @@ public final class Session implements ClientSession {
         long sentBytes = 0;
         while (!startedExchanges.isEmpty() && startedExchanges.getFirst().isCompleted()) {
             Exchange exchange = startedExchanges.removeFirst();
+            lastAnsweredRequestMs = exchange.getStartMs();
             addUnansweredBytes(-exchange.getSizeBytes());
             urgentResponseCount -= exchange.isDelayable() ? 0 : 1;
             ResponseFrame response = exchange.takeResponse();

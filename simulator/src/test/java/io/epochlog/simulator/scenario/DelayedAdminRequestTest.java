@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -118,6 +120,46 @@ final class DelayedAdminRequestTest {
     }
 
     @Test
+    void clientThatPicksAnyConnectionRecreatesAndAltersItsTopic() {
+        List<KafkaTestClient> connections =
+                IntStream.of(A, B, C).mapToObj(scenario::connectClient).toList();
+        var creation = new CreateTopicsRequestData();
+        creation.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName(Scenario.TOPIC_NAME)
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) 3));
+        List<ApiMessage> requests = List.of(
+                new DeleteTopicsRequestData().setTopicNames(List.of(Scenario.TOPIC_NAME)),
+                creation,
+                createRetentionChange("5000"),
+                createRetentionChange("6000"));
+
+        for (int index = 0; index < requests.size(); index++) {
+            connections.get(index % connections.size()).sendRequest(requests.get(index), 2);
+            scenario.runForMs(3_000);
+        }
+
+        assertThat(connections).noneMatch(KafkaTestClient::isClosed);
+        assertThat(scenario.getImage().findTopic(Scenario.TOPIC_NAME).config().getRetentionMs())
+                .isEqualTo(6_000);
+    }
+
+    @Test
+    void librdkafkaDoesNotReplaceTheSettingOfAClientWithTheSameId() {
+        KafkaTestClient delayedClient = scenario.connectClient(A);
+        delayedClient.sendSoftwareName("librdkafka");
+        scenario.connectClient(A).sendRequest(createRetentionChange("-1"), 2);
+        scenario.runForMs(1_000);
+
+        delayedClient.sendRequest(createRetentionChange("1000"), 2);
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.getImage().findTopic(Scenario.TOPIC_ID).config().getRetentionMs())
+                .isEqualTo(-1);
+    }
+
+    @Test
     void kafkaPythonThatDisconnectsDoesNotReplaceItsLaterSetting() {
         assertThat(sendSettingOverOlderConnection(1_500)).isEqualTo(-1);
     }
@@ -138,6 +180,82 @@ final class DelayedAdminRequestTest {
 
         assertThat(delayedClient.deleteRecords(-1)).isEqualTo("NOT_CONTROLLER");
         assertThat(scenario.getState().minLogStartOffset()).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"apache-kafka-java, 60000, 0", "librdkafka, 200, 0", "librdkafka, 60000, 10"})
+    void purgeOnIdleConnectionNeedsAClientThatStillWaits(
+            String softwareName, long disconnectDelayMs, long expectedStartOffset) {
+        KafkaTestClient client = scenario.connectClient(A);
+        client.sendSoftwareName(softwareName);
+        scenario.runForMs(3_000);
+        scenario.commitRecords(A, 10);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
+
+        client.deleteRecords(-1);
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(expectedStartOffset);
+        KafkaTestClient newClient = scenario.connectClient(A);
+        newClient.sendSoftwareName(softwareName);
+        assertThat(newClient.deleteRecords(-1)).isEqualTo("logStartOffset=10");
+    }
+
+    @Test
+    void purgeKeepsRecordsThatAreCommittedWhileItWaitsForTheController() {
+        scenario.commitRecords(A, 10);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 15);
+        scenario.partitionNode(A, SimulatedCluster.CONTROLLER_IDS);
+        scenario.simulation.scheduleMs(100, () -> scenario.sendRecords(A, 5));
+        scenario.simulation.scheduleMs(300, scenario.simulation.getNetwork()::unblockAllLinks);
+
+        assertThat(scenario.connectClient(A).deleteRecords(-1)).isEqualTo("logStartOffset=10");
+        assertThat(scenario.getLog(A).getHighWatermark()).isEqualTo(15);
+    }
+
+    @Test
+    void dropsSettingThatJavaClientSentBeforeItsTopicFirstExisted() {
+        KafkaTestClient client = scenario.connectClient(A);
+        client.sendSoftwareName("apache-kafka-java");
+        scenario.runForMs(3_000);
+        scenario.callController(
+                B,
+                new ControllerRequest.CreateTopic(
+                        NEW_PARTITION_ID.topicId(), "newer", 1, 3, List.of(), Map.of(), false));
+        AlterConfigsRequestData request = createRetentionChange("1000");
+        request.resources().iterator().next().setResourceName("newer");
+
+        client.sendRequest(request, 2);
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.getImage().findTopic("newer").config().getRetentionMs())
+                .isEqualTo(-1);
+        assertThat(client.isClosed()).isTrue();
+    }
+
+    @Test
+    void closesIdleAdminConnectionOfLibrdkafkaAfterForeignChange() {
+        KafkaTestClient idleClient = scenario.connectClient(A);
+        KafkaTestClient changingClient = scenario.connectClient(A);
+        KafkaTestClient activeClient = scenario.connectClient(A);
+        KafkaTestClient consumer = scenario.connectClient(A);
+        KafkaTestClient clientOfOtherBroker = scenario.connectClient(B);
+        List<KafkaTestClient> clients =
+                List.of(idleClient, changingClient, activeClient, consumer, clientOfOtherBroker);
+        clients.forEach(client -> client.sendSoftwareName("librdkafka"));
+        scenario.commitRecords(A, 10);
+        consumer.fetchRecords(0, -1);
+        scenario.runForMs(11_000);
+        assertThat(clients).noneMatch(KafkaTestClient::isClosed);
+
+        activeClient.findLeader();
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 5);
+        changingClient.deleteRecords(5);
+        assertThat(clients).filteredOn(KafkaTestClient::isClosed).containsExactly(idleClient);
+
+        scenario.runForMs(5_000);
+        assertThat(clients).filteredOn(KafkaTestClient::isClosed).containsExactly(idleClient, activeClient);
     }
 
     @Test
@@ -228,7 +346,7 @@ final class DelayedAdminRequestTest {
         return scenario.getImage().findTopic(Scenario.TOPIC_ID).config().getRetentionMs();
     }
 
-    private static ApiMessage createRetentionChange(String retentionMs) {
+    private static AlterConfigsRequestData createRetentionChange(String retentionMs) {
         var resource = new AlterConfigsRequestData.AlterConfigsResource()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName(Scenario.TOPIC_NAME);

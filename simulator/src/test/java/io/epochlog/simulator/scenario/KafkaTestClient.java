@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -267,7 +268,13 @@ final class KafkaTestClient implements ClientConnection {
         }
     }
 
-    private void sendRequest(ApiMessage request, int version) {
+    void sendSoftwareName(String softwareName) {
+        sendRequest(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"), 3);
+        receiveResult(ApiMessage.class, _ -> "");
+    }
+
+    void sendRequest(ApiMessage request, int version) {
         EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, "scenario", nextCorrelationId++);
         decoders.add(encoded.decoder());
         loop.execute(session.decodeRequest(encoded.payload()));
