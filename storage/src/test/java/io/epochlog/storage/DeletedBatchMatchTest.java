@@ -214,6 +214,7 @@ class DeletedBatchMatchTest {
         }
         fixture.getLog().advanceHighWatermark(40);
         fixture.getLog().advanceLogStart(40);
+        fixture.forceCheckpoint();
         fixture.simulation.runForMs(30_000);
         fixture.restartAfterPowerLoss();
 
