@@ -13,7 +13,10 @@ stuck checkpoint was rejected, because that turns a delay into a read outage.
 
 **Cost.** None.
 
-**Still open.** Another tester (a model) showed that a bad inode of a directory, or of a manifest, identity or WAL file, still
-disables that broker. Their names are fixed or must be removed, and the kernel refuses both replacement and deletion, so the
-file system needs `fsck`. Continuing with one manifest copy was not tried: recovery tells a torn entry from a lost one by the
-second. `DamagedFileTest.checkpointsContinueWithACorruptInodeOfOneManifestCopy` is the expected failure.
+**Second fix.** Another tester (a model) showed that a bad inode of a manifest, identity or WAL file still disabled that broker: the kernel
+refuses both replacement and deletion. The broker now continues with the other copy, and leaves such a WAL file in place. With one
+manifest copy a torn entry would look like a lost one, so each checkpoint then writes a snapshot, of up to 15 MB.
+`checkpointsContinueWithACorruptInodeOfOneCopy` and `WalSalvageTest.damagedUnusedFileLosesNothing` fail without it.
+
+**Still open.** A bad inode of a directory needs `fsck`. Another path for a partition's segments would need a new manifest field, which
+earlier releases cannot read. `checkpointsContinueWithAnUnusablePartitionDirectory` is the expected failure.

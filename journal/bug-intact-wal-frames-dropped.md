@@ -6,15 +6,16 @@ in a new broker's first frame, discarded the whole WAL.
 **Cause.** A failed read-ahead dropped all its blocks. Salvage began only after the entry that raises the feature version, which
 is in the first frame.
 
-**Fix.** After an error, replay reads block by block. A flipped bit outside records is corrected at any version. The unreadable
-block still reports the disk: the same bytes remain if one synced frame was lost and the next begins in that block, so the broker
-cannot tell that it has lost nothing.
+**Fix.** After an error, replay reads block by block. A flipped bit outside records is corrected at any version.
 
-**Test.** `WalSalvageTest`.
+That first fix still reported the disk for any unreadable block, and for a damaged header of an unused file. With such a fault on every
+replica, the partition stayed offline. Now the two blocks where the next frame would start decide. If they are readable and no later
+frame shows, up to eight unreadable blocks beyond them are no damage, and neither is an unusable file beyond them.
 
-**Cost.** With such a block on every replica, the partition needs a forced election, which keeps all records.
+One execution leaves the same bytes: the disk silently lost frame n+1, and every later frame starts in an unreadable block. But a disk that
+silently loses its last frames passes without any unreadable block too, so the guarantees already count it as a rolled-back disk.
+Where the next frame's own block is unreadable, nothing shows whether it held one, and the disk is still reported.
 
-**Still open.** The partition stays offline until that election. Two executions leave the same readable bytes. In one, frame n is the
-last. In the other, the disk lost frame n+1, and frame n+2 is the unreadable block. The chain of checksums points backwards, and the
-controller's WAL position is only a lower bound, so neither tells them apart. A record of a clean stop would do so, but not after a
-crash; it was not built. `LostFileTest.unreadableUnusedWalBlockOnEveryBrokerNeedsNoForcedElection` is the expected failure.
+**Tests.** `WalSalvageTest`, `LostFileTest.unreadableUnusedWalBlockOnEveryBrokerNeedsNoForcedElection`.
+
+**Cost.** After a read error, start-up scans the rest of the WAL block by block.

@@ -14,3 +14,7 @@ disks, the controller failed every broker. A full disk of an idle broker was not
 **Regression.** Another tester (a model) showed that such a leader then kept its partition while producers only retried, since only a
 new batch requested a hand-over. The leader now requests one while its WAL is stalled on a full disk
 (`LostFileTest.leaderWhoseWalHasNoSpaceHandsOver`).
+
+**Still open.** A broker that restarts without a free byte serves while its WAL has preallocated blocks. Otherwise it cannot record its new
+incarnation (R2) or start an epoch, and does not serve. A reserve file was considered and not built: the program that fills the disk can take
+the freed blocks first. `LostFileTest.brokerThatRestartsWithoutSpaceForItsWalServes` is the expected failure.

@@ -5,11 +5,13 @@ reported identical replicas.
 
 **Cause.** `RangeChecksummer` read through the tail cache.
 
-**Fix.** It reads checkpointed batches from their files. Later ones still come from the cache.
+**Fix.** It reads checkpointed batches from their files.
 
 **Test.** `DamagedFileTest.readOfStoredBatchesFindsDamageBehindTheCache`.
 
 **Cost.** Up to 480 MiB more reads per broker and run.
 
-**Open.** A second tester destroyed two WAL copies of a batch before its checkpoint, and the command still succeeded. A checkpoint before
-the comparison would rewrite them from the cache; that was not tried. `readOfStoredBatchesFindsDamageInTheWal` is expected to fail.
+**Second fix.** Another tester (a model) destroyed two WAL copies of a batch before its checkpoint, and the command still succeeded.
+`WalVerifier` now compares the whole uncheckpointed WAL with the cache, because a replay needs every frame. A difference fails the read and
+starts a checkpoint. A checkpoint before each read was rejected: under load it would take one per partition.
+`readOfStoredBatchesFindsDamageInTheWal` fails without the fix. A pass reads up to 480 MiB, and is reused for four times its duration.

@@ -52,7 +52,7 @@ final class DataDirectory {
             throw new OperatorException("the data directory contains files=" + foreignNames
                     + " that do not belong to a broker; use an empty directory or this broker's own");
         }
-        boolean initialized = disk.exists(IDENTITY)
+        boolean initialized = disk.listDirectory("").contains(IDENTITY)
                 || disk.listDirectory(WAL).stream().anyMatch(name -> !name.endsWith(TEMPORARY_SUFFIX))
                 || !disk.listDirectory(LOGS).isEmpty();
         DirectoryIdentity identity = initialized
@@ -79,7 +79,7 @@ final class DataDirectory {
     /** Without this check, every WAL write would fail and be retried forever. */
     private static void checkDirectIo(Disk disk) {
         try {
-            disk.openDirect(IdentityFiles.COPY_PATH).close();
+            FileIo.applyToCopies(List.of(IdentityFiles.COPY_PATH, IDENTITY), path -> disk.openDirect(path).close());
         } catch (IOException | UnsupportedOperationException e) {
             throw new OperatorException(
                     "the file system of data.directory does not support direct I/O (O_DIRECT); use XFS or ext4: " + e,

@@ -92,7 +92,7 @@ final class DirectoryMonitor {
     }
 
     private void restoreDirectories() throws IOException {
-        if (!disk.exists(DataDirectory.IDENTITY) && !disk.exists(DataDirectory.WAL)) {
+        if (!disk.exists(DataDirectory.WAL) && !disk.exists(DataDirectory.IDENTITY)) {
             // The file system may be unmounted, and new files would then go to the one beneath it.
             throw new IllegalStateException("the data directory has lost both path=" + DataDirectory.IDENTITY
                     + " and path=" + DataDirectory.WAL + "; it was emptied or unmounted");
@@ -109,7 +109,7 @@ final class DirectoryMonitor {
     private void restoreIdentity(DirectoryIdentity identity) throws IOException {
         // The first registration writes the same files on another thread.
         if (identity.clusterId() != null
-                && !(disk.exists(DataDirectory.IDENTITY) && disk.exists(IdentityFiles.COPY_PATH))) {
+                && (isAbsent(DataDirectory.IDENTITY) || isAbsent(IdentityFiles.COPY_PATH))) {
             IdentityFiles.writeIdentity(disk, identity);
             reportLoss(DataDirectory.IDENTITY);
         }
@@ -117,7 +117,7 @@ final class DirectoryMonitor {
 
     private void restoreCheckpoint(List<String> paths) throws IOException {
         for (String path : paths) {
-            if (!disk.exists(path)) {
+            if (isAbsent(path)) {
                 context.loop().execute(() -> {
                     if (journal.getCheckpointer().listSettledPaths().contains(path)) {
                         reportLoss(path);
@@ -125,6 +125,18 @@ final class DirectoryMonitor {
                     }
                 });
             }
+        }
+    }
+
+    /** A file with a corrupt inode is present, and cannot be replaced. */
+    private boolean isAbsent(String path) throws IOException {
+        try {
+            return !disk.exists(path);
+        } catch (IOException e) {
+            if (MediaErrors.isMediaError(e)) {
+                return false;
+            }
+            throw e;
         }
     }
 

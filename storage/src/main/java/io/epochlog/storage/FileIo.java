@@ -186,6 +186,38 @@ public final class FileIo {
         }
     }
 
+    /** Deletes a file, unless its inode is unreadable. Only fsck removes such a file. */
+    static void deleteUnlessDamaged(Disk disk, String path) throws IOException {
+        try {
+            disk.delete(path);
+        } catch (IOException e) {
+            if (!MediaErrors.isMediaError(e)) {
+                throw e;
+            }
+            LOG.error("Cannot delete path={}; run fsck: {}", path, e.toString());
+        }
+    }
+
+    /** An operation on one of the copies of a file. */
+    public interface CopyOperation {
+        void applyToPath(String path) throws IOException;
+    }
+
+    /** Applies {@code operation} to each of {@code paths} in order. A media error is thrown only if every copy has one. */
+    public static void applyToCopies(List<String> paths, CopyOperation operation) throws IOException {
+        int failureCount = 0;
+        for (String path : paths) {
+            try {
+                operation.applyToPath(path);
+            } catch (IOException e) {
+                if (!MediaErrors.isMediaError(e) || ++failureCount == paths.size()) {
+                    throw e;
+                }
+                LOG.error("Continuing without path={}; run fsck: {}", path, e.toString());
+            }
+        }
+    }
+
     /** Returns -1 if the file is absent. */
     static long getFileSize(Disk disk, String path) throws IOException {
         if (!disk.exists(path)) {

@@ -38,11 +38,11 @@ final class IdentityFiles {
 
     /** Replaces each file that does not hold {@code identity} intact. The copy is first, so that it is never the older. */
     static void writeIdentity(Disk disk, DirectoryIdentity identity) throws IOException {
-        for (String path : List.of(COPY_PATH, DataDirectory.IDENTITY)) {
+        FileIo.applyToCopies(List.of(COPY_PATH, DataDirectory.IDENTITY), path -> {
             if (!isIntact(disk, path, identity)) {
                 DirectoryIdentity.FORMAT.writeFile(disk, path, identity);
             }
-        }
+        });
     }
 
     private static boolean isIntact(Disk disk, String path, DirectoryIdentity identity) throws IOException {

@@ -4,17 +4,19 @@ import io.epochlog.runtime.Timer;
 import java.util.function.Consumer;
 
 /** Fails a read retriably once the disk hangs, so that its client can turn to the next leader. Confined to the state thread. */
-final class PendingRead {
+final class PendingRead<T> {
     static final long STALL_TIMEOUT_MS = 2_000;
 
     private static final long CHECK_INTERVAL_MS = 500;
 
     private final StoreContext context;
-    private final Consumer<ReadResult> callback;
+    private final Consumer<T> callback;
+    private final T stallResult;
     private Timer timer;
     private boolean completed;
 
-    PendingRead(StoreContext context, Consumer<ReadResult> callback) {
+    PendingRead(StoreContext context, T stallResult, Consumer<T> callback) {
+        this.stallResult = stallResult;
         this.context = context;
         this.callback = callback;
         timer = scheduleCheck();
@@ -25,7 +27,7 @@ final class PendingRead {
     }
 
     /** Passes on only the first result. */
-    void completeRead(ReadResult result) {
+    void completeRead(T result) {
         if (!completed) {
             completed = true;
             timer.cancel();
@@ -36,7 +38,7 @@ final class PendingRead {
     private Timer scheduleCheck() {
         return context.loop().scheduleMs(CHECK_INTERVAL_MS, () -> {
             if (isDiskStalled(context)) {
-                completeRead(ReadResult.Failure.TRANSIENT);
+                completeRead(stallResult);
             } else {
                 timer = scheduleCheck();
             }

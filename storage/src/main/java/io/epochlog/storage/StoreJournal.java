@@ -23,6 +23,7 @@ final class StoreJournal {
     private final RepairScheduler repairs;
     private final ProducerFiles producerFiles;
     private final SnapshotExports exports;
+    private final WalVerifier walVerifier;
     private @Nullable StorageListener listener;
     private long metadataIndex;
 
@@ -33,6 +34,7 @@ final class StoreJournal {
         diskSpace = new DiskSpaceMonitor(context);
         repairs = new RepairScheduler(context, this);
         producerFiles = new ProducerFiles(context, this, loader);
+        walVerifier = new WalVerifier(context, this);
         exports = new SnapshotExports(context, this);
         WalFileSet files = new WalFileSet(
                 context.disk(),
@@ -61,6 +63,10 @@ final class StoreJournal {
 
     WalWriter getWal() {
         return wal;
+    }
+
+    WalVerifier getWalVerifier() {
+        return walVerifier;
     }
 
     Checkpointer getCheckpointer() {

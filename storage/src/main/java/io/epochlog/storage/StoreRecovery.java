@@ -44,6 +44,10 @@ final class StoreRecovery {
             loader = new StoreLoader(disk, identity, context.settings());
         }
 
+        // Without damage, these files hold no frame after the end of the WAL. Otherwise they are in quarantine.
+        for (String path : loader.getWalReader().getUnidentifiedPaths()) {
+            FileIo.deleteUnlessDamaged(disk, path);
+        }
         for (String name : disk.listDirectory(DataDirectory.WAL)) {
             if (name.endsWith(DataDirectory.TEMPORARY_SUFFIX)) {
                 disk.delete(DataDirectory.WAL + "/" + name);
@@ -136,7 +140,7 @@ final class StoreRecovery {
                 loader,
                 new WalCursor(restartAddress, hasWalFiles ? end.sequence() : 0, end.checksum(), end.incarnation()));
         for (String path : unidentifiedPaths) {
-            disk.delete(path);
+            FileIo.deleteUnlessDamaged(disk, path);
         }
         FileIo.syncDirectory(disk, DataDirectory.WAL);
     }

@@ -243,6 +243,7 @@ final class WalFileSet {
                         totalCapacityBytes,
                         Math.ceilDiv(settings.walFileBytes(), FIRST_FILE_DIVISOR),
                         settings.walFileBytes()));
+        // The number of a failed attempt is not reused, so a file with a corrupt inode delays the WAL only once.
         return new WalFile(nextFileNumber++, -capacityBytes, capacityBytes);
     }
 

@@ -59,7 +59,7 @@ final class WalFrames {
 
     /** Returns the header at the start of {@code block}, or null unless this directory wrote it at {@code address}. */
     static @Nullable Header parseHeader(ByteBuffer block, long address, long salt) {
-        if (block.getInt(0) != MAGIC || block.getInt(4) != FileIo.FORMAT_VERSION || block.getLong(8) != address) {
+        if (block.getInt(0) != MAGIC || block.getInt(4) != FileIo.FORMAT_VERSION || getStatedAddress(block) != address) {
             return null;
         }
         int payloadBytes = block.getInt(32);
@@ -70,6 +70,11 @@ final class WalFrames {
         WalCursor end =
                 new WalCursor(getEndAddress(address, payloadBytes), block.getLong(16), checksum, block.getLong(24));
         return new Header(payloadBytes, block.getInt(36), block.getInt(40), end);
+    }
+
+    /** Returns the address field of a possible header, which only {@link #parseHeader} verifies. */
+    static long getStatedAddress(ByteBuffer block) {
+        return block.getLong(8);
     }
 
     static int computePayloadChecksum(CacheView view, long frameAddress, int payloadBytes) {

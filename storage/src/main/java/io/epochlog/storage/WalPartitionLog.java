@@ -257,7 +257,10 @@ final class WalPartitionLog implements PartitionLog {
             long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback) {
         checkReadRange(offset, endOffset);
         ByteBuffer cached = offset < log.getStoredLog().getEndOffset() ? null : readCached(offset, endOffset, maxBytes);
-        startRead(cached, offset, endOffset, maxBytes, priority, callback);
+        Consumer<ReadResult> completion = cached == null
+                ? callback
+                : result -> journal.getWalVerifier().verifyFrames(partitionId, failure -> callback.accept(failure == null ? result : failure));
+        startRead(cached, offset, endOffset, maxBytes, priority, completion);
     }
 
     private void startRead(
@@ -285,7 +288,7 @@ final class WalPartitionLog implements PartitionLog {
             context.loop().execute(() -> completion.accept(ReadResult.Failure.TRANSIENT));
             return;
         }
-        PendingRead read = new PendingRead(context, completion);
+        PendingRead<ReadResult> read = new PendingRead<>(context, ReadResult.Failure.TRANSIENT, completion);
         context.metrics().segmentReads.increment();
         StoredLog storedLog = log.getStoredLog();
         context.readInBackground(
@@ -313,10 +316,11 @@ final class WalPartitionLog implements PartitionLog {
     @Override
     public void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback) {
         TimestampLookup interrupted = new TimestampLookup.Interrupted();
-        if (log.isDeleted()) {
+        if (log.isDeleted() || PendingRead.isDiskStalled(context)) {
             context.loop().execute(() -> callback.accept(interrupted));
             return;
         }
+        PendingRead<TimestampLookup> read = new PendingRead<>(context, interrupted, callback);
         TimestampSearch search =
                 new TimestampSearch(log, journal.getCache().getView(), timestampMs, maxValidTimestampMs);
         readFiles(
@@ -328,11 +332,11 @@ final class WalPartitionLog implements PartitionLog {
                         return interrupted;
                     }
                 },
-                result -> callback.accept(
+                result -> read.completeRead(
                         result instanceof TimestampLookup.Found found && found.offset() < getLogStartOffset()
                                 ? interrupted
                                 : result),
-                () -> callback.accept(interrupted));
+                () -> read.completeRead(interrupted));
     }
 
     @Override

@@ -24,6 +24,10 @@ import org.slf4j.LoggerFactory;
 final class WalReader {
     private static final Logger LOG = LoggerFactory.getLogger(WalReader.class);
     private static final long PROGRESS_INTERVAL_BYTES = 64L << 20;
+    private static final int SCAN_BYTES = 1 << 20;
+
+    /** Each failed read can take seconds, and a larger unreadable range can hide many frames. */
+    private static final int MAX_SKIPPED_BLOCK_COUNT = 8;
 
     private final Disk disk;
     private final long salt;
@@ -37,6 +41,10 @@ final class WalReader {
     private long loadedAddress;
     private long lastFrameAddress;
     private boolean unreadable;
+
+    /** Whether the replay needed a block that is unreadable. */
+    private boolean frameUnreadable;
+
     private BooleanSupplier salvageEnabled = () -> false;
     private final Set<Long> unverifiedBatchAddresses = new TreeSet<>();
     private int salvagedFrameCount;
@@ -110,28 +118,65 @@ final class WalReader {
         return cursor;
     }
 
-    /** Returns whether synced frames may have been lost after {@code end}, the result of {@link #readFrames}. */
+    /**
+     * Returns whether synced frames may have been lost after {@code end}, the result of {@link #readFrames}. If the block where the
+     * next frame would start is readable and holds none, an unreadable block or file beyond it is no evidence of one.
+     */
     boolean detectDamage(WalCursor end) {
-        if (unreadable || !unidentifiedPaths.isEmpty() || (files.isEmpty() && end.sequence() > 0)) {
+        long nextFrameAddress = findLastAssignedAddress(end);
+        if (frameUnreadable
+                || (files.isEmpty() && end.sequence() > 0)
+                || (!unidentifiedPaths.isEmpty() && findFile(nextFrameAddress) == null)) {
             return true;
         }
+        // Adjacent blocks tend to fail together, and then the first can have lost a header.
+        long requiredEndAddress = nextFrameAddress + 2L * Disk.BLOCK_SIZE;
         AlignedBuffer buffer = new AlignedBuffer(disk);
+        int skippedBlockCount = 0;
         for (WalFile file : files) {
             if (file.startAddress() > end.address() && findFile(file.startAddress() - 1) == null) {
                 return true;
             }
             long address = Math.max(file.startAddress(), end.address() + Disk.BLOCK_SIZE);
             while (address < file.getEndAddress()) {
-                ByteBuffer blocks = buffer.reserveBytes((int) Math.min(1 << 20, file.getEndAddress() - address));
-                if (!readRange(file, address, blocks)) {
-                    return true;
-                }
-                for (int position = 0; position < blocks.capacity(); position += Disk.BLOCK_SIZE) {
-                    if (WalFrames.parseHeader(blocks.slice(position, Disk.BLOCK_SIZE), address, salt) != null) {
+                ByteBuffer blocks = buffer.reserveBytes(
+                        (int) Math.min(unreadable ? Disk.BLOCK_SIZE : SCAN_BYTES, file.getEndAddress() - address));
+                if (readRange(file, address, blocks)) {
+                    if (containsFrameAfter(blocks, end)) {
+                        return true;
+                    }
+                    address += blocks.capacity();
+                } else if (blocks.capacity() == Disk.BLOCK_SIZE) {
+                    if (address < requiredEndAddress || ++skippedBlockCount > MAX_SKIPPED_BLOCK_COUNT) {
                         return true;
                     }
                     address += Disk.BLOCK_SIZE;
                 }
+            }
+        }
+        return unidentifiedPaths.stream().anyMatch(path -> hasFrameAfter(path, end, buffer));
+    }
+
+    private boolean hasFrameAfter(String path, WalCursor end, AlignedBuffer buffer) {
+        try {
+            for (long position = Disk.BLOCK_SIZE; ; position += SCAN_BYTES) {
+                ByteBuffer blocks = FileIo.readRange(disk, path, true, buffer.reserveBytes(SCAN_BYTES), position);
+                boolean found = containsFrameAfter(blocks, end);
+                if (found || blocks.limit() < SCAN_BYTES) {
+                    return found;
+                }
+            }
+        } catch (DamagedDataException e) {
+            return false;
+        }
+    }
+
+    private boolean containsFrameAfter(ByteBuffer blocks, WalCursor end) {
+        for (int position = 0; position + Disk.BLOCK_SIZE <= blocks.limit(); position += Disk.BLOCK_SIZE) {
+            ByteBuffer block = blocks.slice(position, Disk.BLOCK_SIZE);
+            long address = WalFrames.getStatedAddress(block);
+            if (address > end.address() && WalFrames.parseHeader(block, address, salt) != null) {
+                return true;
             }
         }
         return false;
@@ -234,6 +279,7 @@ final class WalReader {
             if (readRange(file, loadedAddress, slice)) {
                 loadedAddress += slice.capacity();
             } else if (slice.capacity() == Disk.BLOCK_SIZE) {
+                frameUnreadable = true;
                 return false;
             }
         }

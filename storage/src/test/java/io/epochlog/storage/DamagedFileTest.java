@@ -84,7 +84,6 @@ final class DamagedFileTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void readOfStoredBatchesFindsDamageInTheWal() throws IOException {
         ReplicatedStores replicas = new ReplicatedStores(1, 1, StorageSettings.TINY);
         StoreFixture fixture = replicas.getStore(0);
@@ -100,6 +99,9 @@ final class DamagedFileTest {
         ReadResult result =
                 fixture.awaitResult(callback -> fixture.getLog().readStored(0, 1, 1, ReadPriority.CONSUMER, callback));
         assertThat(result).isEqualTo(ReadResult.Failure.DAMAGED);
+        fixture.simulation.runForMs(1_000);
+        replicas.restartAll();
+        assertThat(fixture.readLog(fixture.getLog())).isEqualTo(replicas.batches);
     }
 
     @Test
@@ -134,12 +136,34 @@ final class DamagedFileTest {
         replicas.awaitIntactLog(0);
     }
 
-    /** Such a file can be neither replaced nor deleted, and a checkpoint needs both copies. */
+    /** Such a file can be neither replaced nor deleted. */
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest.0", "manifest.1", "identity", "wal/identity"})
+    void checkpointsContinueWithACorruptInodeOfOneCopy(String path) {
+        ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, 10);
+        StoreFixture fixture = replicas.getStore(0);
+        fixture.disk.corruptInode(path);
+
+        for (int epoch = 3; epoch <= 4; epoch++) {
+            replicas.commitEpoch(epoch, 10L * epoch, 40);
+            replicas.evictCaches();
+            replicas.restartAll();
+            assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isFalse();
+            assertThat(fixture.readLog(fixture.getLog())).isEqualTo(replicas.batches);
+        }
+    }
+
+    /** The name of a partition's directory is fixed, and a checkpoint needs all logs. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void checkpointsContinueWithACorruptInodeOfOneManifestCopy() {
-        StoreFixture fixture = ReplicatedStores.createCheckpointed(1, 10).getStore(0);
-        fixture.disk.corruptInode("manifest.0");
+    void checkpointsContinueWithAnUnusablePartitionDirectory() throws IOException {
+        ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, 10);
+        StoreFixture fixture = replicas.getStore(0);
+        replicas.commitEpoch(3, 11, 40);
+        String directory = DataDirectory.getPartitionDirectory(StoreFixture.PARTITION);
+        fixture.disk.deleteTree(directory);
+        fixture.disk.replaceFile(directory, ByteBuffer.allocate(0));
+        fixture.disk.corruptInode(directory);
 
         fixture.restartAfterPowerLoss();
         long checkpointCount = fixture.getCount("checkpoints");
@@ -163,6 +187,21 @@ final class DamagedFileTest {
         assertThat(results).containsExactly(ReadResult.Failure.TRANSIENT);
         assertThat(fixture.readFrom(fixture.getLog(), 0)).isEqualTo(ReadResult.Failure.TRANSIENT);
         assertThat(fixture.store.getAppendStallMs()).isEqualTo(1_000);
+        fixture.simulation.runForMs(20_000);
+        assertThat(results).hasSize(1);
+    }
+
+    @Test
+    void timeLookupOnAHungDiskIsInterruptedOnce() {
+        StoreFixture fixture = ReplicatedStores.createCheckpointed(1, 10).getStore(0);
+        fixture.node.stallLoops("segment-reader", 10_000);
+        List<TimestampLookup> results = new ArrayList<>();
+        fixture.getLog().findOffsetByTimestamp(0, Long.MAX_VALUE, results::add);
+
+        fixture.disk.setReadStallMs(3_000);
+        fixture.simulation.runForMs(1_000);
+
+        assertThat(results).containsExactly(new TimestampLookup.Interrupted());
         fixture.simulation.runForMs(20_000);
         assertThat(results).hasSize(1);
     }

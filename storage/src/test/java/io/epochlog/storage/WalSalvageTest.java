@@ -1,5 +1,8 @@
 package io.epochlog.storage;
 
+import org.apache.kafka.common.compress.Compression;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,7 +81,58 @@ class WalSalvageTest {
         fixture.restartAfterPowerLoss();
 
         assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches);
+        assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isFalse();
+    }
+
+    /** The last frame has three blocks. The next frame would start in block 3. */
+    @ParameterizedTest(name = "erasedIndex={0} unreadableIndex={1}")
+    @CsvSource({"-1, 0", "-1, 2", "-1, 3", "1, 3", "0, 1"})
+    void unreadableBlockThatCanHideAFrameIsDamage(int erasedIndex, int unreadableIndex) throws IOException {
+        StoreFixture fixture = new StoreFixture(1, StorageSettings.DEFAULTS);
+        fixture.openStore();
+        fixture.getLog().startEpoch(1);
+        fixture.awaitDurable();
+        fixture.getLog().append(TestBatches.createBatch(0, 1, TestBatches.Sequence.NONE, 10_000, Compression.NONE, 0), TestBatches.APPEND_TIME_MS);
+        fixture.awaitDurable();
+        WalFile file = fixture.findWalFile(0);
+        long framePosition = file.getFilePosition(fixture.getCount("wal_bytes") - 3 * Disk.BLOCK_SIZE);
+        if (erasedIndex >= 0) {
+            eraseBlock(fixture, file.getPath(), framePosition + (long) erasedIndex * Disk.BLOCK_SIZE);
+        }
+        fixture.disk.getReadFaults().addUnreadableRange(file.getPath(), framePosition + (long) unreadableIndex * Disk.BLOCK_SIZE, 1);
+
+        fixture.restartAfterPowerLoss();
+
         assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isTrue();
+    }
+
+    @ParameterizedTest(name = "corruptsInode={0}")
+    @ValueSource(booleans = {false, true})
+    void damagedUnusedFileLosesNothing(boolean corruptsInode) throws IOException {
+        StoreFixture fixture = new StoreFixture(1, StorageSettings.DEFAULTS);
+        fixture.openStore();
+        List<ByteBuffer> batches = new ArrayList<>(fixture.appendEpoch(1, 5, 40));
+        fixture.simulation.runForMs(100);
+        assertThat(fixture.disk.exists("wal/1.wal")).isTrue();
+        eraseBlock(fixture, "wal/1.wal", 0);
+        if (corruptsInode) {
+            fixture.disk.corruptInode("wal/1.wal");
+        }
+
+        for (int epoch = 2; epoch <= 3; epoch++) {
+            fixture.restartAfterPowerLoss();
+            assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isFalse();
+            assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches);
+            batches.addAll(fixture.appendEpoch(epoch, 100L * epoch, 20_000));
+            fixture.awaitDurable();
+        }
+    }
+
+    private static void eraseBlock(StoreFixture fixture, String path, long position) throws IOException {
+        try (DiskFile file = fixture.disk.open(path)) {
+            file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), position);
+            file.sync();
+        }
     }
 
     @Test

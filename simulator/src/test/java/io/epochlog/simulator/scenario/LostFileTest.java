@@ -171,9 +171,21 @@ final class LostFileTest {
         assertThat(scenario.getLeaderId()).isEqualTo(B);
     }
 
-    /** No replica is credible, because each block may hold a frame that follows a lost one. A forced election keeps all records. */
+    /** R2: a broker serves only once its new incarnation is in the WAL. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void brokerThatRestartsWithoutSpaceForItsWalServes() {
+        disk.setCapacityBytes(0);
+        for (int restartCount = 0; restartCount < 100; restartCount++) {
+            scenario.getNode(A).kill();
+            scenario.cluster.startNode(A);
+            scenario.runForMs(1_000);
+
+            assertThat(scenario.getBroker(A).node().isServing()).as("isServing").isTrue();
+        }
+    }
+
+    @Test
     void unreadableUnusedWalBlockOnEveryBrokerNeedsNoForcedElection() {
         NodeSettings settings = NodeSettings.FIXED_LEADERS;
         // With the default sizes, the few frames end long before the last block of the first WAL file.

@@ -1,5 +1,6 @@
 package io.epochlog.storage.manifest;
 
+import java.util.ArrayList;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.runtime.disk.MediaErrors;
@@ -117,13 +118,16 @@ public final class ManifestWriter {
         }
         durableCheckpoint = null;
         generation++;
-        for (String path : PATHS) {
+        List<String> renamedPaths = new ArrayList<>();
+        FileIo.applyToCopies(PATHS, path -> {
             disk.rename(path + TEMPORARY_SUFFIX, path);
-        }
+            renamedPaths.add(path);
+        });
         FileIo.syncDirectory(disk, "");
         snapshotBytes = encoder.getEndPosition();
         sizeBytes = snapshotBytes;
-        durableCheckpoint = checkpoint;
+        // With one copy, a torn entry would look like a lost one, so each checkpoint is a snapshot.
+        durableCheckpoint = renamedPaths.equals(PATHS) ? checkpoint : null;
     }
 
     private void writeFrames(String path, List<ByteBuffer> frames, long startPosition) throws IOException {
