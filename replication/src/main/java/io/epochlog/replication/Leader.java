@@ -252,6 +252,7 @@ final class Leader implements Role, PartitionLeader {
         limits = BatchLimits.createFor(topic);
         internal = topic.isInternal();
         minInSyncCount = config.getMinInSyncReplicas();
+        getLog().setMaxTimestampAheadMs(config.getMaxTimestampAheadMs());
         leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit());
         // A reassignment appends its replicas to the assignment, so the first three are never new.
         throttledBrokerIds = state.targetReplicas().isEmpty()

@@ -26,6 +26,12 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
         return new DroppedTimestamps(maxMs, maxMs, 0, true);
     }
 
+    /** Returns {@code maxMs} for a topic whose limit on timestamps is {@code maxAheadMs}. An estimate assumes the default. */
+    long computeMaxMs(long maxAheadMs) {
+        long excessMs = maxAheadMs - TopicConfig.DEFAULTS.getMaxTimestampAheadMs();
+        return estimated && excessMs > 0 ? Math.min(maxMs, Long.MAX_VALUE - excessMs) + excessMs : maxMs;
+    }
+
     DroppedTimestamps addTimestamp(long timestampMs) {
         return new DroppedTimestamps(
                 Math.max(maxMs, timestampMs),

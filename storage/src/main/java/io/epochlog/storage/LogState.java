@@ -22,6 +22,7 @@ final class LogState {
     private CachedBatches batches;
     private long logStartOffset;
     private long highWatermark;
+    private long maxTimestampAheadMs;
     private long generation;
     private int residentProducerCount;
     private boolean deleted;
@@ -48,6 +49,14 @@ final class LogState {
         batches = new CachedBatches(storedLog.getEnd());
         logStartOffset = image.logStartOffset();
         highWatermark = image.highWatermark();
+    }
+
+    long getMaxTimestampAheadMs() {
+        return maxTimestampAheadMs;
+    }
+
+    void setMaxTimestampAheadMs(long aheadMs) {
+        maxTimestampAheadMs = aheadMs;
     }
 
     ClockJumpTracker getClockJumps() {

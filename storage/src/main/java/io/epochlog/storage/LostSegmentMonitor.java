@@ -53,10 +53,12 @@ final class LostSegmentMonitor {
     private void checkLog(LogState log) {
         long generation = log.getGeneration();
         StoredLog storedLog = log.getStoredLog();
+        // An extent that no repair can restore must not mark the intact part of its segment again and again.
+        boolean checksExtents = journal.isRangeRepairEnabled() && !journal.getRepairs().hasDamage(log);
         context.readInBackground(
                 log.getPartitionId(),
                 ReadPriority.SCRUB,
-                reader -> listLosses(reader, log.getPartitionId(), storedLog),
+                reader -> listLosses(reader, log.getPartitionId(), storedLog, checksExtents),
                 losses -> {
                     if (generation == log.getGeneration()) {
                         reportLosses(log, losses);
@@ -85,15 +87,15 @@ final class LostSegmentMonitor {
         }
     }
 
-    private static List<DamagedDataException> listLosses(SegmentReader reader, PartitionId partitionId, StoredLog log) {
+    private static List<DamagedDataException> listLosses(SegmentReader reader, PartitionId partitionId, StoredLog log, boolean checksExtents) {
         List<DamagedDataException> losses = new ArrayList<>();
-        if (!isLost(reader, partitionId, log, log.segments().getFirst())
-                && !isLost(reader, partitionId, log, log.segments().getLast())) {
+        if (!isLost(reader, partitionId, log, log.segments().getFirst(), checksExtents)
+                && !isLost(reader, partitionId, log, log.segments().getLast(), checksExtents)) {
             return losses;
         }
         for (Segment segment : log.segments()) {
-            if (isLost(reader, partitionId, log, segment)) {
-                losses.add(new DamagedDataException("path=" + segment.getPath(partitionId) + " was deleted")
+            if (isLost(reader, partitionId, log, segment, checksExtents)) {
+                losses.add(new DamagedDataException("path=" + segment.getPath(partitionId) + " or an extent was deleted")
                         .locateIn(segment, segment.baseOffset(), segment.endOffset()));
             }
         }
@@ -108,7 +110,11 @@ final class LostSegmentMonitor {
     }
 
     /** A flush creates a deleted segment again, with a hole where its earlier chunks were. */
-    private static boolean isLost(SegmentReader reader, PartitionId partitionId, StoredLog log, Segment segment) {
+    private static boolean isLost(SegmentReader reader, PartitionId partitionId, StoredLog log, Segment segment, boolean checksExtents) {
+        SegmentInspector inspector = new SegmentInspector(reader, partitionId, segment, log.batchEpochs());
+        if (checksExtents && !inspector.hasOuterExtents()) {
+            return true;
+        }
         try {
             ByteBuffer block = reader.getChunkReader().readRange(segment.getPath(partitionId), 0, Disk.BLOCK_SIZE);
             if (block.limit() == Disk.BLOCK_SIZE && block.getLong(0) != 0) {
@@ -119,7 +125,7 @@ final class LostSegmentMonitor {
         }
         // After a repair the segment can be an intact slice of a file whose start is damaged.
         try {
-            new SegmentInspector(reader, partitionId, segment, log.batchEpochs()).verifyChunks(segment.baseOffset());
+            inspector.verifyChunks(segment.baseOffset());
             return false;
         } catch (DamagedDataException _) {
             return true;

@@ -59,6 +59,9 @@ public interface PartitionLog {
     /** Reads a spilled producer entry. Inside {@code onLoaded}, {@link #checkSequence} does not answer NotLoaded for it. */
     void loadProducer(long producerId, Runnable onLoaded);
 
+    /** Sets the topic's {@code message.timestamp.after.max.ms}, which bounds deleted timestamps that the log has not stored. */
+    void setMaxTimestampAheadMs(long aheadMs);
+
     /**
      * Compares a validated batch, which fills a heap buffer, with its producer's records in the whole log, committed or
      * not. Until the callback runs, the caller neither changes the buffer nor appends a batch of that producer.

@@ -219,9 +219,12 @@ final class ProducerBatchSearch {
     }
 
     /** Returns an upper bound for the dropped segments and those that start below {@code offset}. */
-    private static long findMaxTimestampMsBelow(StoredLog storedLog, long offset) {
+    private long findMaxTimestampMsBelow(StoredLog storedLog, long offset) {
         DroppedTimestamps timestamps = storedLog.computeTimestampsBelow(offset);
-        return timestamps == null ? Long.MAX_VALUE : timestamps.maxMs();
+        DroppedTimestamps dropped = storedLog.computeTimestampsBelow(0);
+        return timestamps == null || dropped == null
+                ? Long.MAX_VALUE
+                : Math.max(timestamps.maxMs(), dropped.computeMaxMs(log.getMaxTimestampAheadMs()));
     }
 
     /** Returns an upper bound of the timestamps of {@code stored} that takes no read. */

@@ -77,6 +77,10 @@ final class RepairScheduler {
         requestRepair(damage);
     }
 
+    boolean hasDamage(LogState log) {
+        return damageByLog.containsKey(log);
+    }
+
     /** Returns whether a read at {@code offset} would fail. On a failing disk, a read can take seconds to do so. */
     boolean isMarked(LogState log, long offset) {
         LogDamage damage = damageByLog.get(log);

@@ -52,8 +52,6 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
      * neither all of its file nor those extents. A failed lookup is no evidence; reads and the scrub classify such errors.
      */
     boolean hasAllFiles() {
-        ExtentSet extents = new ExtentSet();
-        segment.addExtentsTo(extents);
         try {
             long sizeBytes = FileIo.getFileSize(reader.getDisk(), segment.getPath(partitionId));
             if (sizeBytes < (segment.truncated() ? 1 : segment.sizeBytes())) {
@@ -64,12 +62,23 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
             if (sizeBytes > segment.sizeBytes()) {
                 verifyChunks(segment.endOffset() - 1);
             }
+            return hasOuterExtents();
+        } catch (DamagedDataException e) {
+            return false;
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    /** The part of {@link #hasAllFiles} that concerns the first and the last extent. */
+    boolean hasOuterExtents() {
+        ExtentSet extents = new ExtentSet();
+        segment.addExtentsTo(extents);
+        try {
             return segment.truncated()
                     || extents.isEmpty()
                     || (reader.getDisk().exists(Extent.getPath(segment.getFirstExtentId()))
                             && reader.getDisk().exists(Extent.getPath(extents.getLastId())));
-        } catch (DamagedDataException e) {
-            return false;
         } catch (IOException e) {
             return true;
         }

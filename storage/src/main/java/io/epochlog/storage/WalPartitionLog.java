@@ -102,6 +102,11 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public void setMaxTimestampAheadMs(long aheadMs) {
+        log.setMaxTimestampAheadMs(aheadMs);
+    }
+
+    @Override
     public void matchBatch(
             ByteBuffer batch, int requestTimeoutMs, boolean keepsTimestamps, Consumer<BatchMatch> callback) {
         if (log.isDeleted()) {

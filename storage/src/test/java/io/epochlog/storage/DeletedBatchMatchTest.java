@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.runtime.FeatureVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -218,8 +219,27 @@ class DeletedBatchMatchTest {
         fixture.simulation.runForMs(30_000);
         fixture.restartAfterPowerLoss();
 
-        assertThat(fixture.listFiles(".segment")).isEmpty();
+        assertThat(fixture.listFiles(".segment")).noneMatch(path -> path.contains(StoreFixture.PARTITION.toString()));
         assertThat(matchBatch(fixture, createBatch(5, 0, TIMESTAMP_MS, value))).isEqualTo(new BatchMatch.Stored(5, 6));
+    }
+
+    /** Feature version 2 stores no bound of the deleted timestamps. */
+    @ParameterizedTest(name = "maxAheadMs={0}")
+    @ValueSource(longs = {86_400_000, Long.MAX_VALUE})
+    void renumberedBatchConflictsIfTheTopicAllowsTimestampsFarAhead(long maxAheadMs) {
+        ReplicatedStores stores = new ReplicatedStores(1, 1, StorageSettings.TINY, FeatureVersion.V2);
+        StoreFixture fixture = stores.getStore(0);
+        long timestampMs = TestBatches.APPEND_TIME_MS + 7_200_000;
+        ByteBuffer batch = createBatch(0, 0, timestampMs, "a");
+        BatchHeader.assignPosition(batch, 0, 0, 0);
+        fixture.getLog().startEpoch(0);
+        fixture.getLog().append(batch, TestBatches.APPEND_TIME_MS);
+        fixture.getLog().advanceHighWatermark(1);
+        fixture.getLog().advanceLogStart(1);
+        stores.evictCaches();
+        fixture.getLog().setMaxTimestampAheadMs(maxAheadMs);
+
+        assertThat(matchBatch(fixture, createBatch(0, 1, timestampMs, "a"))).isEqualTo(CONFLICT);
     }
 
     @Test

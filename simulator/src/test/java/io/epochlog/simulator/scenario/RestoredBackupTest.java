@@ -246,6 +246,18 @@ final class RestoredBackupTest {
     }
 
     @Test
+    void extentsThatAreDeletedUnderARunningBrokerAreFoundBeforeTheScrub() {
+        commitBatches(100);
+        long passCount = scenario.getNode(B).getMetrics().getCount("storage_scrub_passes_total");
+        scenario.waitUntil(() -> scenario.getNode(B).getMetrics().getCount("storage_scrub_passes_total") > passCount);
+        disk.listFiles("logs/extents").forEach(disk::deleteTree);
+
+        scenario.runForMs(600);
+
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_damage_detections_total")).isPositive();
+    }
+
+    @Test
     void replicaJoinsIfNoReplicaHasTheMissingRecords() {
         commitBatches(50);
         for (int brokerId : List.of(A, B, C)) {

@@ -1,0 +1,13 @@
+# A renumbered retry with a timestamp over an hour ahead was stored twice
+
+**Found by** an independent tester (a model), by reading; a unit test then showed it. It takes a raised `message.timestamp.after.max.ms`, and an
+original that was deleted before feature version 3.
+
+**Cause.** The log stored no bound of those timestamps, and estimated one from the default limit instead of the topic's.
+
+**Fix.** The leader passes the topic's limit to the log, which raises the estimate. The estimate still ends once a dropped segment has a
+timestamp above its default value, and does not know of a limit that was lowered again; feature version 2 stores neither.
+
+**Test.** `DeletedBatchMatchTest.renumberedBatchConflictsIfTheTopicAllowsTimestampsFarAhead`.
+
+**Cost.** On such a topic, a new producer epoch fails for as long as the limit, instead of an hour.
