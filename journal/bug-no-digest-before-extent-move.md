@@ -5,7 +5,7 @@
 **Cause.** One checkpoint wrote references to new extents and dropped their segment. An extent moves to its path only after the
 checkpoint, so the read for the digest found no file.
 
-**Fix.** Such a segment is dropped by the next checkpoint.
+**Fix.** Such a segment is dropped by the next checkpoint. The first version did not mark the log as changed, so an idle log kept the segment.
 
 **Test.** `DeletedBatchMatchTest.largeBatchThatIsDeletedBeforeItsCheckpointGetsItsDigest`.
 

@@ -54,6 +54,8 @@ final class Checkpointer {
         schedule = new CheckpointSchedule(context, loader, wal);
         writer = loader.createCheckpointWriter();
         cleanup = new FileCleanup(context, producerFiles::isCreatedByThisProcess);
+        // The previous process can have left their drop to its next checkpoint.
+        state.getLogs().stream().filter(LogState::hasExpiredSegment).forEach(state::markDirty);
         Checkpoint loaded = checkpoint;
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }
@@ -158,6 +160,7 @@ final class Checkpointer {
             if (damage != null && unchanged) {
                 damageHandler.accept(log, damage);
             } else if (damage == null && log.hasExpiredSegment()) {
+                state.markDirty(log);
                 requestCleanup();
             }
             logsInCache.add(log);

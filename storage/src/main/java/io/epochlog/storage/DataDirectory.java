@@ -79,7 +79,9 @@ final class DataDirectory {
     /** Without this check, every WAL write would fail and be retried forever. */
     private static void checkDirectIo(Disk disk) {
         try {
-            FileIo.applyToCopies(List.of(IdentityFiles.COPY_PATH, IDENTITY), path -> disk.openDirect(path).close());
+            FileIo.applyToCopies(
+                    List.of(IdentityFiles.COPY_PATH, IDENTITY),
+                    path -> disk.openDirect(path).close());
         } catch (IOException | UnsupportedOperationException e) {
             throw new OperatorException(
                     "the file system of data.directory does not support direct I/O (O_DIRECT); use XFS or ext4: " + e,

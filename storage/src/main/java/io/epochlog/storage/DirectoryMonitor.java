@@ -108,8 +108,7 @@ final class DirectoryMonitor {
 
     private void restoreIdentity(DirectoryIdentity identity) throws IOException {
         // The first registration writes the same files on another thread.
-        if (identity.clusterId() != null
-                && (isAbsent(DataDirectory.IDENTITY) || isAbsent(IdentityFiles.COPY_PATH))) {
+        if (identity.clusterId() != null && (isAbsent(DataDirectory.IDENTITY) || isAbsent(IdentityFiles.COPY_PATH))) {
             IdentityFiles.writeIdentity(disk, identity);
             reportLoss(DataDirectory.IDENTITY);
         }

@@ -54,7 +54,8 @@ final class LostSegmentMonitor {
         long generation = log.getGeneration();
         StoredLog storedLog = log.getStoredLog();
         // An extent that no repair can restore must not mark the intact part of its segment again and again.
-        boolean checksExtents = journal.isRangeRepairEnabled() && !journal.getRepairs().hasDamage(log);
+        boolean checksExtents =
+                journal.isRangeRepairEnabled() && !journal.getRepairs().hasDamage(log);
         context.readInBackground(
                 log.getPartitionId(),
                 ReadPriority.SCRUB,
@@ -87,7 +88,8 @@ final class LostSegmentMonitor {
         }
     }
 
-    private static List<DamagedDataException> listLosses(SegmentReader reader, PartitionId partitionId, StoredLog log, boolean checksExtents) {
+    private static List<DamagedDataException> listLosses(
+            SegmentReader reader, PartitionId partitionId, StoredLog log, boolean checksExtents) {
         List<DamagedDataException> losses = new ArrayList<>();
         if (!isLost(reader, partitionId, log, log.segments().getFirst(), checksExtents)
                 && !isLost(reader, partitionId, log, log.segments().getLast(), checksExtents)) {
@@ -95,8 +97,9 @@ final class LostSegmentMonitor {
         }
         for (Segment segment : log.segments()) {
             if (isLost(reader, partitionId, log, segment, checksExtents)) {
-                losses.add(new DamagedDataException("path=" + segment.getPath(partitionId) + " or an extent was deleted")
-                        .locateIn(segment, segment.baseOffset(), segment.endOffset()));
+                losses.add(
+                        new DamagedDataException("path=" + segment.getPath(partitionId) + " or an extent was deleted")
+                                .locateIn(segment, segment.baseOffset(), segment.endOffset()));
             }
         }
         try {
@@ -110,7 +113,8 @@ final class LostSegmentMonitor {
     }
 
     /** A flush creates a deleted segment again, with a hole where its earlier chunks were. */
-    private static boolean isLost(SegmentReader reader, PartitionId partitionId, StoredLog log, Segment segment, boolean checksExtents) {
+    private static boolean isLost(
+            SegmentReader reader, PartitionId partitionId, StoredLog log, Segment segment, boolean checksExtents) {
         SegmentInspector inspector = new SegmentInspector(reader, partitionId, segment, log.batchEpochs());
         if (checksExtents && !inspector.hasOuterExtents()) {
             return true;

@@ -59,7 +59,9 @@ final class WalFrames {
 
     /** Returns the header at the start of {@code block}, or null unless this directory wrote it at {@code address}. */
     static @Nullable Header parseHeader(ByteBuffer block, long address, long salt) {
-        if (block.getInt(0) != MAGIC || block.getInt(4) != FileIo.FORMAT_VERSION || getStatedAddress(block) != address) {
+        if (block.getInt(0) != MAGIC
+                || block.getInt(4) != FileIo.FORMAT_VERSION
+                || getStatedAddress(block) != address) {
             return null;
         }
         int payloadBytes = block.getInt(32);

@@ -264,7 +264,8 @@ final class WalPartitionLog implements PartitionLog {
         ByteBuffer cached = offset < log.getStoredLog().getEndOffset() ? null : readCached(offset, endOffset, maxBytes);
         Consumer<ReadResult> completion = cached == null
                 ? callback
-                : result -> journal.getWalVerifier().verifyFrames(partitionId, failure -> callback.accept(failure == null ? result : failure));
+                : result -> journal.getWalVerifier()
+                        .verifyFrames(partitionId, failure -> callback.accept(failure == null ? result : failure));
         startRead(cached, offset, endOffset, maxBytes, priority, completion);
     }
 

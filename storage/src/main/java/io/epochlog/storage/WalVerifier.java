@@ -1,10 +1,10 @@
 package io.epochlog.storage;
 
-import java.nio.file.NoSuchFileException;
-import java.io.IOException;
-import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.disk.DiskFile;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -68,7 +68,8 @@ final class WalVerifier {
                 .filter(candidate -> candidate.getEndAddress() > address)
                 .findFirst()
                 .orElseThrow();
-        ByteBuffer expected = journal.getCache().getView().getSlice(address, Math.min(endAddress, file.getEndAddress()));
+        ByteBuffer expected =
+                journal.getCache().getView().getSlice(address, Math.min(endAddress, file.getEndAddress()));
         Runnable nextStep = () -> verifyRange(partitionId, address + expected.limit(), endAddress);
         context.readInBackground(
                 partitionId,
@@ -90,8 +91,10 @@ final class WalVerifier {
     private WalFile compareRange(WalFile file, long address, ByteBuffer expected) throws DamagedDataException {
         long position = file.getFilePosition(address);
         try (DiskFile handle = context.disk().openForReading(file.getPath(), true)) {
-            if (!expected.equals(FileIo.readOpenFile(handle, file.getPath(), buffer.reserveBytes(expected.limit()), position))) {
-                throw new DamagedDataException("path=" + file.getPath() + " differs from the tail cache after position=" + position);
+            if (!expected.equals(
+                    FileIo.readOpenFile(handle, file.getPath(), buffer.reserveBytes(expected.limit()), position))) {
+                throw new DamagedDataException(
+                        "path=" + file.getPath() + " differs from the tail cache after position=" + position);
             }
         } catch (NoSuchFileException e) {
             LOG.debug("Skipping path={}, which is absent", file.getPath());

@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
-import io.epochlog.runtime.FeatureVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.FeatureVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -217,9 +217,9 @@ class DeletedBatchMatchTest {
         fixture.getLog().advanceLogStart(40);
         fixture.forceCheckpoint();
         fixture.simulation.runForMs(30_000);
+        assertThat(fixture.listFiles(".segment")).isEmpty();
         fixture.restartAfterPowerLoss();
 
-        assertThat(fixture.listFiles(".segment")).noneMatch(path -> path.contains(StoreFixture.PARTITION.toString()));
         assertThat(matchBatch(fixture, createBatch(5, 0, TIMESTAMP_MS, value))).isEqualTo(new BatchMatch.Stored(5, 6));
     }
 

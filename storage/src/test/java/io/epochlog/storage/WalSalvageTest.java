@@ -1,8 +1,5 @@
 package io.epochlog.storage;
 
-import org.apache.kafka.common.compress.Compression;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +7,13 @@ import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage in WAL frames that no checkpoint has copied yet. */
@@ -92,14 +92,19 @@ class WalSalvageTest {
         fixture.openStore();
         fixture.getLog().startEpoch(1);
         fixture.awaitDurable();
-        fixture.getLog().append(TestBatches.createBatch(0, 1, TestBatches.Sequence.NONE, 10_000, Compression.NONE, 0), TestBatches.APPEND_TIME_MS);
+        fixture.getLog()
+                .append(
+                        TestBatches.createBatch(0, 1, TestBatches.Sequence.NONE, 10_000, Compression.NONE, 0),
+                        TestBatches.APPEND_TIME_MS);
         fixture.awaitDurable();
         WalFile file = fixture.findWalFile(0);
         long framePosition = file.getFilePosition(fixture.getCount("wal_bytes") - 3 * Disk.BLOCK_SIZE);
         if (erasedIndex >= 0) {
             eraseBlock(fixture, file.getPath(), framePosition + (long) erasedIndex * Disk.BLOCK_SIZE);
         }
-        fixture.disk.getReadFaults().addUnreadableRange(file.getPath(), framePosition + (long) unreadableIndex * Disk.BLOCK_SIZE, 1);
+        fixture.disk
+                .getReadFaults()
+                .addUnreadableRange(file.getPath(), framePosition + (long) unreadableIndex * Disk.BLOCK_SIZE, 1);
 
         fixture.restartAfterPowerLoss();
 

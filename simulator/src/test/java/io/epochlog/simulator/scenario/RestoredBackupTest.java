@@ -254,7 +254,8 @@ final class RestoredBackupTest {
 
         scenario.runForMs(600);
 
-        assertThat(scenario.getNode(B).getMetrics().getCount("storage_damage_detections_total")).isPositive();
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_damage_detections_total"))
+                .isPositive();
     }
 
     @Test

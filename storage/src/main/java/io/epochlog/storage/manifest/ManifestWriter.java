@@ -1,6 +1,5 @@
 package io.epochlog.storage.manifest;
 
-import java.util.ArrayList;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.runtime.disk.MediaErrors;
@@ -9,6 +8,7 @@ import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.FileIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
