@@ -95,7 +95,7 @@ final class OperatorActions {
                                     .errorCode()
                             == 0) {
                 cluster.getTimeline().recordEvent(partitionId, "deleted the records below offset=" + offset);
-                committed.recordDeletion(offset);
+                committed.recordDeletion(offset, state.epoch());
             }
         });
     }

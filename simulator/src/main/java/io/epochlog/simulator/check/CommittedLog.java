@@ -117,11 +117,12 @@ public final class CommittedLog {
         highestLogStartOffset = Math.max(highestLogStartOffset, offset);
     }
 
-    /** Notes an acknowledged deletion of the records below {@code offset}. */
-    public void recordDeletion(long offset) {
+    /** Notes an acknowledged deletion of the records below {@code offset}, which was sent in {@code requestEpoch}. */
+    public void recordDeletion(long offset, int requestEpoch) {
         if (offset > deletedOffset) {
             deletedOffset = offset;
-            deletionEpoch = committedHistory.getLastEpoch();
+            // An epoch that had ended before the request precedes the deletion, even if it committed nothing.
+            deletionEpoch = Math.max(committedHistory.getLastEpoch(), requestEpoch - 1);
         }
     }
 
