@@ -74,8 +74,8 @@ final class BarrierTracker {
                 && hasLiveMajority(batch.getImage())
                 && !(request instanceof ControllerRequest.DeclareLost
                         && isAwaitingMemberAfterRecovery(batch.getImage()));
-        batch.addCommitCallback(
-                delayed ? () -> pendingReplies.add(new PendingReply(history.lastBarrier(), sendReply)) : sendReply);
+        PendingReply pending = new PendingReply(history.lastBarrier(), history.getRecoveryBarrier() < history.lastBarrier(), sendReply);
+        batch.addCommitCallback(delayed ? () -> pendingReplies.add(pending) : sendReply);
     }
 
     void runRound(WriteBatch batch) {
@@ -191,14 +191,25 @@ final class BarrierTracker {
                 .max()
                 .ifPresent(barrier -> {
                     batch.changeImage(new MetadataRecord.SetBarriers(history.lastBarrier(), barrier));
-                    batch.addCommitCallback(() -> sendReplies(barrier));
                     stabilityListener.accept(batch);
+                    if (pendingReplies.stream()
+                            .takeWhile(pending -> pending.barrier() <= barrier)
+                            .anyMatch(PendingReply::needsSecondBarrier)) {
+                        batch.addBarrier();
+                    }
+                    long lastBarrier = batch.getImage().getHistory().lastBarrier();
+                    batch.addCommitCallback(() -> sendReplies(barrier, lastBarrier));
                 });
     }
 
-    private void sendReplies(long stableBarrier) {
+    private void sendReplies(long stableBarrier, long lastBarrier) {
         while (!pendingReplies.isEmpty() && pendingReplies.getFirst().barrier() <= stableBarrier) {
-            pendingReplies.removeFirst().sender().run();
+            PendingReply pending = pendingReplies.removeFirst();
+            if (pending.needsSecondBarrier()) {
+                pendingReplies.add(new PendingReply(lastBarrier, false, pending.sender()));
+            } else {
+                pending.sender().run();
+            }
         }
     }
 
@@ -250,5 +261,11 @@ final class BarrierTracker {
                 .toList();
     }
 
-    private record PendingReply(long barrier, Runnable sender) {}
+    /**
+     * A reply that waits until {@code barrier} is stable.
+     *
+     * @param needsSecondBarrier whether the change followed an unstable barrier. A copy with such a change refuses a recovered image
+     *     without it only once the copy shows that stability ({@link MetadataHistory#getRecoveryBarrier}), so a majority must persist that too.
+     */
+    private record PendingReply(long barrier, boolean needsSecondBarrier, Runnable sender) {}
 }

@@ -548,6 +548,34 @@ final class RecoveryScenarioTest {
         assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
     }
 
+    /** Both barriers become stable at once, and broker A loses power before it has persisted that. */
+    @Test
+    void secondOfTwoConcurrentChangesSurvivesRecoveryWithoutItsOnlyHolder() {
+        scenario.runForMs(500);
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(B).getDisk().captureSnapshot();
+        stallMetadataWrites(B, C);
+        scenario.cluster.sendRequest(A, new ControllerRequest.AllocateProducerIds(), _ -> {});
+        scenario.runForMs(100);
+        scenario.partitionNode(C, SimulatedCluster.CONTROLLER_IDS);
+        List<ControllerReply> replies = new ArrayList<>();
+        scenario.cluster.sendRequest(B, CREATE_NEWER_TOPIC, replies::add);
+        scenario.waitUntil(() -> !replies.isEmpty());
+        assertThat(replies).hasOnlyElementsOfType(ControllerReply.TopicCreated.class);
+        scenario.getNode(A).losePower();
+        scenario.getNode(B).losePower();
+        scenario.cluster.restoreControllers(Map.of());
+        scenario.getNode(B).getDisk().restoreSnapshot(oldDisk);
+        startNodes(List.of(B));
+        scenario.simulation.getNetwork().unblockAllLinks();
+        recoverCluster();
+
+        startNodes(List.of(A));
+        assertInactive("does not descend from that of brokerId=0");
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
+    }
+
     @Test
     void controllersKeepTheirMetadataIfAllBrokersAreLost() {
         scenario.runForMs(2_000);
