@@ -6,8 +6,10 @@
 
 **Cause.** The brokers' image lacked the original replicas, so the recovery guessed them.
 
-**Fix.** A partition's state has their count. For a move that began below feature version 3, the estimate is at least the target's size.
+**Fix.** A partition's state has their count. `finalize-upgrade` sets it for moves in progress, which a second tester found missing in 0.3.0.
+Below feature version 3 the format has no count, and the estimate is at least the target's size.
 
-**Test.** `RecoveryScenarioTest.cancellationAfterRecoveryRestoresTheOriginalReplicas`.
+**Test.** `RecoveryScenarioTest.cancellationAfterRecoveryRestoresTheOriginalReplicas`,
+`FeatureUpgradeTest.finalizationGivesBrokersTheOriginalReplicaCountOfRunningMoves`.
 
 **Cost.** One byte per partition, from feature version 3.

@@ -310,6 +310,7 @@ final class ActiveController {
         recordActivation(batch);
         batch.addBarrier();
         if (previousVersion < FeatureVersion.V3) {
+            Reassignments.recordOriginalReplicaCounts(batch);
             ChangeOrder.recordUnreplicatedChanges(batch);
         }
     }

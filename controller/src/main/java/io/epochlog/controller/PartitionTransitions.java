@@ -81,6 +81,13 @@ final class PartitionTransitions {
 
     /** The assignment stays as it is, and so does the epoch. */
     static PartitionState changeTarget(PartitionState state, List<Integer> targetReplicas, int featureVersion) {
+        return changeReassignment(
+                state,
+                targetReplicas,
+                state.targetReplicas().isEmpty() && featureVersion >= FeatureVersion.V3 ? state.replicas().size() : state.originalReplicaCount());
+    }
+
+    static PartitionState changeReassignment(PartitionState state, List<Integer> targetReplicas, int originalReplicaCount) {
         return new PartitionState(
                 state.replicas(),
                 targetReplicas,
@@ -93,9 +100,7 @@ final class PartitionTransitions {
                 state.lastRecoveryEpoch(),
                 state.minLogStartOffset(),
                 state.offsetGaps(),
-                state.targetReplicas().isEmpty() && featureVersion >= FeatureVersion.V3
-                        ? state.replicas().size()
-                        : state.originalReplicaCount());
+                originalReplicaCount);
     }
 
     /** R3. {@code lineage} does not contain {@code start} yet. */

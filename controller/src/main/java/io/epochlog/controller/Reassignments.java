@@ -63,6 +63,14 @@ final class Reassignments {
         candidates.add(partitionId);
     }
 
+    /** R16: a move that began below feature version 3 lacks the count, from which a recovery derives the original replicas. */
+    static void recordOriginalReplicaCounts(WriteBatch batch) {
+        batch.getState().getOriginalAssignments().forEach((partitionId, originalReplicas) -> {
+            PartitionState partition = batch.getPartition(partitionId);
+            batch.putPartition(partitionId, PartitionTransitions.changeReassignment(partition, partition.targetReplicas(), originalReplicas.size()));
+        });
+    }
+
     /** Returns the partitions whose assignment includes {@code brokerId}, or is about to. */
     static Set<PartitionId> listPresentAndPendingReplicas(WriteBatch batch, int brokerId) {
         Set<PartitionId> partitionIds = new TreeSet<>(

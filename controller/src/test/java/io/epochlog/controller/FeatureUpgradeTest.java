@@ -3,6 +3,7 @@ package io.epochlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -35,6 +36,21 @@ class FeatureUpgradeTest {
         cluster.runForMs(5_000);
         assertThat(node.getMetrics().readGauge("raft_term")).isZero();
         assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void finalizationGivesBrokersTheOriginalReplicaCountOfRunningMoves() {
+        TestCluster largeCluster =
+                new TestCluster(1, 5, TestCluster.WITHOUT_BALANCING.withInitialFeatureVersion(FeatureVersion.V2));
+        PartitionId partitionId = largeCluster.createPartition(1, 2, 3, 4);
+        largeCluster.brokers.values().forEach(broker -> broker.changesIsr = false);
+        assertThat(largeCluster.getError(new ControllerRequest.Reassign(partitionId, List.of(3, 4, 5))))
+                .isEqualTo(ControllerError.NONE);
+        assertThat(largeCluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+        largeCluster.runForMs(500);
+
+        assertThat(largeCluster.getBroker(1).client.getImage().findPartition(partitionId).originalReplicaCount())
+                .isEqualTo(4);
     }
 
     @Test
