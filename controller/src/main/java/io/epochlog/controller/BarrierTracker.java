@@ -74,7 +74,8 @@ final class BarrierTracker {
                 && hasLiveMajority(batch.getImage())
                 && !(request instanceof ControllerRequest.DeclareLost
                         && isAwaitingMemberAfterRecovery(batch.getImage()));
-        PendingReply pending = new PendingReply(history.lastBarrier(), history.getRecoveryBarrier() < history.lastBarrier(), sendReply);
+        PendingReply pending = new PendingReply(
+                history.lastBarrier(), history.getRecoveryBarrier() < history.lastBarrier(), sendReply);
         batch.addCommitCallback(delayed ? () -> pendingReplies.add(pending) : sendReply);
     }
 

@@ -84,10 +84,13 @@ final class PartitionTransitions {
         return changeReassignment(
                 state,
                 targetReplicas,
-                state.targetReplicas().isEmpty() && featureVersion >= FeatureVersion.V3 ? state.replicas().size() : state.originalReplicaCount());
+                state.targetReplicas().isEmpty() && featureVersion >= FeatureVersion.V3
+                        ? state.replicas().size()
+                        : state.originalReplicaCount());
     }
 
-    static PartitionState changeReassignment(PartitionState state, List<Integer> targetReplicas, int originalReplicaCount) {
+    static PartitionState changeReassignment(
+            PartitionState state, List<Integer> targetReplicas, int originalReplicaCount) {
         return new PartitionState(
                 state.replicas(),
                 targetReplicas,

@@ -67,7 +67,10 @@ final class Reassignments {
     static void recordOriginalReplicaCounts(WriteBatch batch) {
         batch.getState().getOriginalAssignments().forEach((partitionId, originalReplicas) -> {
             PartitionState partition = batch.getPartition(partitionId);
-            batch.putPartition(partitionId, PartitionTransitions.changeReassignment(partition, partition.targetReplicas(), originalReplicas.size()));
+            batch.putPartition(
+                    partitionId,
+                    PartitionTransitions.changeReassignment(
+                            partition, partition.targetReplicas(), originalReplicas.size()));
         });
     }
 

@@ -49,7 +49,12 @@ class FeatureUpgradeTest {
         assertThat(largeCluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
         largeCluster.runForMs(500);
 
-        assertThat(largeCluster.getBroker(1).client.getImage().findPartition(partitionId).originalReplicaCount())
+        assertThat(largeCluster
+                        .getBroker(1)
+                        .client
+                        .getImage()
+                        .findPartition(partitionId)
+                        .originalReplicaCount())
                 .isEqualTo(4);
     }
 

@@ -45,6 +45,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerClient implements ControllerChannel {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
+    private static final long DRAIN_REQUEST_TIMEOUT_MS = 60_000;
     private static final long WARNING_INTERVAL_MS = 10_000;
 
     private final NodeRuntime runtime;
@@ -66,6 +67,7 @@ public final class ControllerClient implements ControllerChannel {
     private Runnable recoveryListener = () -> {};
     private @Nullable UUID directoryClusterId;
     private int sequence;
+    private boolean draining;
     private @Nullable Attempt attempt;
     private ControllerMessage.@Nullable Registered registration;
     private @Nullable BrokerIncarnation identity;
@@ -358,6 +360,10 @@ public final class ControllerClient implements ControllerChannel {
         } else {
             sequence++;
         }
+        if (draining) {
+            // A drain lasts as long as the process, and recovered controllers do not know which process they drained.
+            sendRequest(new ControllerRequest.SetDraining(runtime.nodeId(), true), DRAIN_REQUEST_TIMEOUT_MS, _ -> {});
+        }
     }
 
     private void handleAck(ControllerMessage.HeartbeatAck ack) {
@@ -404,6 +410,7 @@ public final class ControllerClient implements ControllerChannel {
         if (broker == null || !broker.identity().equals(expected)) {
             throw new RegistrationException(ControllerMessage.Refused.describeReplacement(expected, broker));
         }
+        draining = broker.draining();
     }
 
     /** R2: the broker acts only after it has applied metadata through its registration. */

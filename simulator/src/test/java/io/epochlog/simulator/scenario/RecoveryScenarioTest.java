@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios of R16 on a whole cluster. */
 final class RecoveryScenarioTest {
@@ -574,6 +575,37 @@ final class RecoveryScenarioTest {
         recoverCluster();
         scenario.waitUntil(scenario.cluster::isHealthy);
         assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
+    }
+
+    @ParameterizedTest(name = "brokerRestarts={0}")
+    @ValueSource(booleans = {false, true})
+    void drainOutlastsRecoveryUnlessTheBrokerRestarts(boolean brokerRestarts) {
+        executeRequest(A, new ControllerRequest.SetDraining(C, true));
+        scenario.runForMs(500);
+        if (brokerRestarts) {
+            scenario.getNode(C).kill();
+        }
+        loseAndRecoverControllers();
+        scenario.startBrokers(C);
+        scenario.runForMs(2_000);
+
+        assertThat(scenario.getImage().findBroker(C).draining()).isEqualTo(!brokerRestarts);
+    }
+
+    /** The brokers' copies lack the declaration, and cannot show that the broker has not returned since. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void recoveryDoesNotWaitForBrokerThatWasDeclaredLost() {
+        int leaderId = Scenario.runSetUp(() -> {
+            scenario.runForMs(500);
+            scenario.getNode(C).kill();
+            scenario.runForMs(500);
+            declareLost(A, C);
+            loseAndRecoverControllers();
+            scenario.runForMs(10_000);
+            return scenario.getLeaderId();
+        });
+        assertThat(leaderId).isNotNegative();
     }
 
     @Test
