@@ -10,7 +10,7 @@ barriers became stable at once and were acknowledged, and the broker lost power 
 
 **Fix.** The reply to a change that followed an unstable barrier waits for a second, empty barrier, whose entry records the first one's stability.
 
-**Test.** `RecoveryScenarioTest.secondOfTwoConcurrentChangesSurvivesRecoveryWithoutItsOnlyHolder`.
+**Test.** `RestoredControllersTest.secondOfTwoConcurrentChangesSurvivesRecoveryWithoutItsOnlyHolder`.
 
 **Cost.** One more commit and broker sync before the reply to such a change.
 

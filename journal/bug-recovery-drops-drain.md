@@ -8,7 +8,7 @@
 
 **Fix.** A drained broker that keeps running through a recovery requests its drain again. It can lead until that request commits.
 
-**Test.** `RecoveryScenarioTest.drainOutlastsRecoveryUnlessTheBrokerRestarts`.
+**Test.** `RestoredControllersTest.drainOutlastsRecoveryUnlessTheBrokerRestarts`.
 
 **Cost.** None.
 

@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios of R16 on a whole cluster. */
 final class RecoveryScenarioTest {
@@ -547,65 +546,6 @@ final class RecoveryScenarioTest {
         recoverCluster();
         scenario.waitUntil(scenario.cluster::isHealthy);
         assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
-    }
-
-    /** Both barriers become stable at once, and broker A loses power before it has persisted that. */
-    @Test
-    void secondOfTwoConcurrentChangesSurvivesRecoveryWithoutItsOnlyHolder() {
-        scenario.runForMs(500);
-        SimulatedDisk.Snapshot oldDisk = scenario.getNode(B).getDisk().captureSnapshot();
-        stallMetadataWrites(B, C);
-        scenario.cluster.sendRequest(A, new ControllerRequest.AllocateProducerIds(), _ -> {});
-        scenario.runForMs(100);
-        scenario.partitionNode(C, SimulatedCluster.CONTROLLER_IDS);
-        List<ControllerReply> replies = new ArrayList<>();
-        scenario.cluster.sendRequest(B, CREATE_NEWER_TOPIC, replies::add);
-        scenario.waitUntil(() -> !replies.isEmpty());
-        assertThat(replies).hasOnlyElementsOfType(ControllerReply.TopicCreated.class);
-        scenario.getNode(A).losePower();
-        scenario.getNode(B).losePower();
-        scenario.cluster.restoreControllers(Map.of());
-        scenario.getNode(B).getDisk().restoreSnapshot(oldDisk);
-        startNodes(List.of(B));
-        scenario.simulation.getNetwork().unblockAllLinks();
-        recoverCluster();
-
-        startNodes(List.of(A));
-        assertInactive("does not descend from that of brokerId=0");
-        recoverCluster();
-        scenario.waitUntil(scenario.cluster::isHealthy);
-        assertThat(scenario.getImage().findTopic(NEWER_TOPIC_ID)).isNotNull();
-    }
-
-    @ParameterizedTest(name = "brokerRestarts={0}")
-    @ValueSource(booleans = {false, true})
-    void drainOutlastsRecoveryUnlessTheBrokerRestarts(boolean brokerRestarts) {
-        executeRequest(A, new ControllerRequest.SetDraining(C, true));
-        scenario.runForMs(500);
-        if (brokerRestarts) {
-            scenario.getNode(C).kill();
-        }
-        loseAndRecoverControllers();
-        scenario.startBrokers(C);
-        scenario.runForMs(2_000);
-
-        assertThat(scenario.getImage().findBroker(C).draining()).isEqualTo(!brokerRestarts);
-    }
-
-    /** The brokers' copies lack the declaration, and cannot show that the broker has not returned since. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void recoveryDoesNotWaitForBrokerThatWasDeclaredLost() {
-        int leaderId = Scenario.runSetUp(() -> {
-            scenario.runForMs(500);
-            scenario.getNode(C).kill();
-            scenario.runForMs(500);
-            declareLost(A, C);
-            loseAndRecoverControllers();
-            scenario.runForMs(10_000);
-            return scenario.getLeaderId();
-        });
-        assertThat(leaderId).isNotNegative();
     }
 
     @Test

@@ -11,10 +11,12 @@ import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.testkit.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** R16: restored controllers start with a majority of brokers that has seen nothing after their backup. */
+/** R16: restored or recovered controllers start with a majority of brokers whose copies lack a change. */
 final class RestoredControllersTest {
     private final ClusterScenario scenario = new ClusterScenario();
 
@@ -105,6 +107,71 @@ final class RestoredControllersTest {
         declareLost(B, A);
         scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
         scenario.awaitLog("1:[0,10)", B, C);
+    }
+
+    /** Both barriers become stable at once, and broker A loses power before it has persisted that. */
+    @Test
+    void secondOfTwoConcurrentChangesSurvivesRecoveryWithoutItsOnlyHolder() {
+        scenario.runForMs(500);
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(B).getDisk().captureSnapshot();
+        scenario.runForMs(500);
+        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 3_000));
+        scenario.cluster.sendRequest(A, new ControllerRequest.AllocateProducerIds(), _ -> {});
+        scenario.runForMs(100);
+        scenario.partitionNode(C, CONTROLLER_IDS);
+        List<ControllerReply> replies = new ArrayList<>();
+        UUID topicId = new UUID(2, 2);
+        scenario.cluster.sendRequest(
+                B, new ControllerRequest.CreateTopic(topicId, "newer", 1, 3, List.of(), Map.of(), false), replies::add);
+        scenario.waitUntil(() -> !replies.isEmpty());
+        assertThat(replies).hasOnlyElementsOfType(ControllerReply.TopicCreated.class);
+        scenario.getNode(A).losePower();
+        scenario.getNode(B).losePower();
+        scenario.cluster.restoreControllers(Map.of());
+        scenario.getNode(B).getDisk().restoreSnapshot(oldDisk);
+        startNodes(List.of(B));
+        scenario.simulation.getNetwork().unblockAllLinks();
+        recoverMetadata();
+
+        startNodes(List.of(A));
+        scenario.runForMs(2_000);
+        assertInactive("does not descend from that of brokerId=0");
+        recoverMetadata();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getImage().findTopic(topicId)).isNotNull();
+    }
+
+    @ParameterizedTest(name = "brokerRestarts={0}")
+    @ValueSource(booleans = {false, true})
+    void drainOutlastsRecoveryUnlessTheBrokerRestarts(boolean brokerRestarts) {
+        executeRequest(A, new ControllerRequest.SetDraining(C, true));
+        scenario.runForMs(500);
+        if (brokerRestarts) {
+            scenario.getNode(C).kill();
+        }
+        scenario.cluster.restoreControllers(Map.of());
+        recoverMetadata();
+        scenario.startBrokers(C);
+        scenario.runForMs(2_000);
+
+        assertThat(scenario.getImage().findBroker(C).draining()).isEqualTo(!brokerRestarts);
+    }
+
+    /** The brokers' copies lack the declaration, and cannot show that the broker has not returned since. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void recoveryDoesNotWaitForBrokerThatWasDeclaredLost() {
+        int leaderId = Scenario.runSetUp(() -> {
+            scenario.runForMs(500);
+            scenario.getNode(C).kill();
+            scenario.runForMs(500);
+            declareLost(A, C);
+            scenario.cluster.restoreControllers(Map.of());
+            recoverMetadata();
+            scenario.runForMs(10_000);
+            return scenario.getLeaderId();
+        });
+        assertThat(leaderId).isNotNegative();
     }
 
     private void restoreControllersAndOneBroker(BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
