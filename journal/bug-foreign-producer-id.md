@@ -12,3 +12,6 @@ retries of deleted ones.
 
 **Cost.** A running producer that changes its principal is refused. One pair of principals in 32,512 shares a hash, and IDs of earlier
 releases and of `quarantine restore` are unbound; those can still be fenced (`refusesBatchOfAnotherPrincipalWithEqualHash`, expected to fail).
+
+**Why that is open.** The ID has 15 spare bits, so a check without state cannot separate all principals, and an earlier ID names no owner at
+all. Another hash would make 0.3.0 refuse the new IDs during an upgrade. Storing each owner needs a new replicated format. None was built.

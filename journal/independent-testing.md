@@ -45,4 +45,3 @@ connection reset, the client's `_fail_batch` raises "'KafkaConnectionError' obje
 - `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
 - A decommission does not warn of unrestored quarantine files; `reset-offsets --to-offset` accepts an offset in a gap; moves ignore the replica limit.
 - `cluster top` printed nothing within 40 s with three of seven brokers killed, on both builds.
-- One migrating group ended without owners in an overloaded run with kills.

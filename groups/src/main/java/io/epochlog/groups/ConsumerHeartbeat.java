@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 record ConsumerHeartbeat(
         GroupMachine machine, RequestContext context, ConsumerGroupHeartbeatRequestData request, TopicFilter filter) {
     ConsumerGroupHeartbeatResponseData runHeartbeat() {
+        machine.getSilentMembers().recordHeartbeat(request.memberId());
         boolean joining = request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
         ConsumerGroupMember member = machine.findConsumerMember(request.memberId());
         if (request.memberEpoch() > 0 && !(machine.findGroup() instanceof ConsumerGroup)) {

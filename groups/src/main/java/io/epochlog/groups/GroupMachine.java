@@ -44,6 +44,7 @@ final class GroupMachine {
     private final ClassicMembership classicMembership;
     private final AssignmentAcknowledgements acknowledgements;
     private final GenerationTopicIds generationTopicIds = new GenerationTopicIds(this);
+    private final SilentMembers silentMembers;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
 
@@ -61,6 +62,7 @@ final class GroupMachine {
                     applyResult(timeout.generateRecords());
                     recordDepartures();
                 }));
+        silentMembers = new SilentMembers(this, shard, scheduler);
         stateMachine = thread.getFactory().createShard(scheduler);
         manager = KafkaInternals.getGroupManager(stateMachine);
         regexes = new RegexSubscriptions(this, thread, task -> taskRunner.accept(this, task));
@@ -93,6 +95,7 @@ final class GroupMachine {
                     .forEach((memberId, member) -> member.classicProtocolSessionTimeout()
                             .ifPresent(timeoutMs -> scheduler.restartTimer(
                                     GroupMetadataManager.groupSessionTimeoutKey(groupId, memberId), timeoutMs)));
+            silentMembers.resumeTimeouts(thread.getSettings().consumerSessionTimeoutMs());
         } else if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recordLoad(group);
             generationTopicIds.loadTopicIds(group, shard.getLiveRecords().findClassicGroup(groupId));
@@ -238,6 +241,10 @@ final class GroupMachine {
 
     GenerationTopicIds getGenerationTopicIds() {
         return generationTopicIds;
+    }
+
+    SilentMembers getSilentMembers() {
+        return silentMembers;
     }
 
     TopicCatalog getTopics() {

@@ -121,7 +121,8 @@ final class OffsetCommitApi {
         if (partition.partitionIndex() >= topic.partitionCount()) {
             return Errors.UNKNOWN_TOPIC_OR_PARTITION;
         }
-        return isInPredecessor(partition, shard.getTopics().getFirstEpoch(topic))
+        return partition.partitionIndex() >= 0
+                        && isInPredecessor(partition, shard.getTopics().getFirstEpoch(topic))
                 ? Errors.OFFSET_OUT_OF_RANGE
                 : Errors.NONE;
     }

@@ -90,6 +90,31 @@ class CoordinatorDisruptionTest {
         assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
+    @Test
+    void continuesSessionTimeoutOnlyOfMemberThatWasSilentSinceEarlierFailover() {
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("departed", "first"));
+        var heartbeat = CoordinatorFixture.createJoin("returned", "second");
+        heartbeat.setMemberEpoch(fixture.callHeartbeat(heartbeat).memberEpoch());
+        fixture.failOver();
+        fixture.simulation.runForMs(31_000);
+        assertThat(fixture.getHeartbeatError(heartbeat)).isEqualTo(Errors.NONE);
+
+        fixture.restartBroker();
+        fixture.simulation.runForMs(14_000);
+        assertThat(listEmptyGroupIds()).isEmpty();
+        fixture.simulation.runForMs(2_000);
+        assertThat(listEmptyGroupIds()).containsExactly("departed");
+        fixture.simulation.runForMs(28_000);
+        assertThat(listEmptyGroupIds()).containsExactly("departed");
+    }
+
+    private List<String> listEmptyGroupIds() {
+        return fixture.listGroups().stream()
+                .filter(group -> group.groupState().equals("Empty"))
+                .map(ListedGroup::groupId)
+                .toList();
+    }
+
     private static CompletableFuture<Short> syncIfAdmitted(ClassicMember joined, JoinGroupResponseData join) {
         return join.errorCode() == Errors.NONE.code()
                 ? joined.sendSync(join).thenApply(response -> response.errorCode())

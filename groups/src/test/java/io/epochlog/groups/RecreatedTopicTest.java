@@ -102,6 +102,17 @@ class RecreatedTopicTest {
         assertThat(client.fetchOffsets()).isEmpty();
     }
 
+    @Test
+    void refusesWholeCommitWithNegativeIndexAndPredecessorEpoch() {
+        recreateTopic(FIRST_EPOCH);
+        OffsetCommitRequestData request = client.createCommit(5, 0, -1);
+        request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(FIRST_EPOCH);
+
+        fixture.awaitResponse(client.sendCommit(request, 9));
+
+        assertThat(client.fetchOffsets()).isEmpty();
+    }
+
     private void recreateTopic(int firstEpoch) {
         UUID topicId = new UUID(5, 5);
         fixture.deleteTopic("events");

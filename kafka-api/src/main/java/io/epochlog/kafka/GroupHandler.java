@@ -4,6 +4,7 @@ import io.epochlog.groups.GroupService;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.metadata.OmittedBrokers;
 import io.epochlog.kafka.security.AccessGate;
+import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
@@ -11,6 +12,10 @@ import io.epochlog.kafka.session.Session;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -89,6 +94,21 @@ final class GroupHandler implements RequestDecoder {
                 .forEach(partition -> partition.setCommittedLeaderEpoch(LeaderResolver.NO_EPOCH));
     }
 
+    private void addAuthorizedOperations(Session session, ApiMessage request, ApiMessage response) {
+        if (request instanceof DescribeGroupsRequestData describe && describe.includeAuthorizedOperations()) {
+            AuthorizedOperations operations = new AuthorizedOperations(broker, session);
+            ((DescribeGroupsResponseData) response)
+                    .groups()
+                    .forEach(group -> group.setAuthorizedOperations(operations.computeGroupBits(group.groupId())));
+        } else if (request instanceof ConsumerGroupDescribeRequestData describe
+                && describe.includeAuthorizedOperations()) {
+            AuthorizedOperations operations = new AuthorizedOperations(broker, session);
+            ((ConsumerGroupDescribeResponseData) response)
+                    .groups()
+                    .forEach(group -> group.setAuthorizedOperations(operations.computeGroupBits(group.groupId())));
+        }
+    }
+
     private void sendResponse(Exchange exchange, ApiMessage request, ApiMessage response) {
         Session session = exchange.getSession();
         if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
@@ -99,6 +119,7 @@ final class GroupHandler implements RequestDecoder {
             exchange.sendResponse(listing.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
             session.closeAfterRequests();
         } else {
+            addAuthorizedOperations(session, request, response);
             exchange.sendResponse(response);
             session.getGroupClient().closeIfReconnectRequired();
         }

@@ -193,7 +193,12 @@ final class EncodedTopicMetadata {
             for (Block block : blocks) {
                 target.writeByteArray(block.bytes());
             }
-            target.writeByteBuffer(suffix.duplicate());
+            ByteBuffer remainder = suffix.duplicate();
+            if (version >= FIRST_VERSION_WITH_OPERATIONS) {
+                target.writeInt(topicAuthorizedOperations());
+                remainder.position(Integer.BYTES);
+            }
+            target.writeByteBuffer(remainder);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.AdminConnectionCloser;
+import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ResponseFrame;
@@ -87,11 +88,8 @@ public final class MetadataHandler {
         boolean allTopics = request.topics() == null
                 || (exchange.getVersion() == 0 && request.topics().isEmpty());
         Consumer<Boolean> responder = imageCurrent -> {
-            ThrottledRequest throttled = new ThrottledRequest(
-                    exchange,
-                    allTopics ? null : request.topics(),
-                    imageCurrent,
-                    !imageCurrent && requiresConfirmedIds(request));
+            ThrottledRequest throttled =
+                    new ThrottledRequest(exchange, request, allTopics ? null : request.topics(), imageCurrent);
             throttle.submitRequest(throttled, throttled.estimateResponseBytes());
         };
         MetadataImage image = context.getImage();
@@ -121,6 +119,10 @@ public final class MetadataHandler {
             exchange.sendResponse(response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
                     .setErrorMessage("only brokers speak the Kafka protocol; use bootstrap.servers"));
             return;
+        }
+        if (request.includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(
+                    new AuthorizedOperations(context, exchange.getSession()).computeClusterBits());
         }
         for (BrokerState broker : image.getBrokers()) {
             if (broker.live() || request.includeFencedBrokers()) {
@@ -188,6 +190,7 @@ public final class MetadataHandler {
 
     private final class ThrottledRequest implements MetadataThrottle.Request {
         private final Exchange exchange;
+        private final MetadataRequestData request;
         /** Null for all topics. */
         private final @Nullable List<MetadataRequestTopic> requestedTopics;
 
@@ -196,13 +199,14 @@ public final class MetadataHandler {
 
         ThrottledRequest(
                 Exchange exchange,
+                MetadataRequestData request,
                 @Nullable List<MetadataRequestTopic> requestedTopics,
-                boolean imageCurrent,
-                boolean topicsWithheld) {
+                boolean imageCurrent) {
             this.exchange = exchange;
             this.requestedTopics = requestedTopics;
             this.imageCurrent = imageCurrent;
-            this.topicsWithheld = topicsWithheld;
+            this.request = request;
+            topicsWithheld = !imageCurrent && requiresConfirmedIds(request);
         }
 
         long estimateResponseBytes() {
@@ -265,7 +269,20 @@ public final class MetadataHandler {
                     }
                 }
             }
+            addAuthorizedOperations(response);
             exchange.sendResponse(response);
+        }
+
+        private void addAuthorizedOperations(MetadataResponseData response) {
+            AuthorizedOperations operations = new AuthorizedOperations(context, exchange.getSession());
+            if (request.includeClusterAuthorizedOperations()) {
+                response.setClusterAuthorizedOperations(operations.computeClusterBits());
+            }
+            if (request.includeTopicAuthorizedOperations()) {
+                response.topics()
+                        .forEach(topic -> topic.setTopicAuthorizedOperations(
+                                topic.name() == null ? 0 : operations.computeTopicBits(topic.name())));
+            }
         }
     }
 }

@@ -2,11 +2,13 @@ package io.epochlog.kafka.sasl;
 
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.ScramVerifier;
+import io.epochlog.metadata.Topic;
 import java.math.BigInteger;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
@@ -43,10 +45,13 @@ public final class ScramKeys {
 
     /**
      * Returns a verifier that no password matches, so that an unknown user fails at the same step as a wrong password.
-     * Its salt has the form that Kafka's tools generate, and is the same on all brokers.
+     * Its salt has the form that Kafka's tools generate, and is the same on all brokers. Every user knows the cluster ID, but the
+     * ID of the offsets topic needs a permission.
      */
     static ScramVerifier createDecoy(ScramMechanism mechanism, MetadataImage image, String userName) {
-        byte[] digest = createFormatter(mechanism).hash(ScramFormatter.toBytes(image.getClusterId() + userName));
+        Topic offsetsTopic = image.findTopic(Topic.OFFSETS_TOPIC_NAME);
+        UUID key = offsetsTopic == null ? image.getClusterId() : offsetsTopic.id();
+        byte[] digest = createFormatter(mechanism).hash(ScramFormatter.toBytes(key + userName));
         String salt = new BigInteger(1, digest, 0, DECOY_SALT_BYTES).toString(Character.MAX_RADIX);
         return new ScramVerifier(
                 mechanism.minIterations(),

@@ -29,6 +29,7 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +155,10 @@ final class TopicAccessRules {
                         .add(new MetadataResponseTopic()
                                 .setName(Objects.requireNonNullElse(topic.name(), ""))
                                 .setTopicId(topic.topicId())
+                                .setTopicAuthorizedOperations(
+                                        request.includeTopicAuthorizedOperations()
+                                                ? 0
+                                                : MetadataResponse.AUTHORIZED_OPERATIONS_OMITTED)
                                 .setErrorCode(error.getCode())));
     }
 }

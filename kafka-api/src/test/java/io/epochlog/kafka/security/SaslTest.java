@@ -10,12 +10,15 @@ import io.epochlog.kafka.sasl.SecuritySettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.ScramVerifier;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
@@ -199,12 +202,25 @@ class SaslTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void saltOfUnknownUserCannotBeComputedFromTheClusterId() throws Exception {
+        assertThat(countDecoySalts(false)).isEqualTo(2);
+    }
+
+    @Test
+    void saltOfUnknownUserDependsOnOffsetsTopic() throws Exception {
+        assertThat(countDecoySalts(true)).isEqualTo(2);
+    }
+
+    private int countDecoySalts(boolean offsetsTopicExists) throws Exception {
         List<String> salts = new ArrayList<>();
         for (String password : List.of("first", "second")) {
             Map<String, ScramVerifier> verifiers = SecuritySettings.createVerifiers(password);
             TestCluster otherCluster = new TestCluster(KafkaApiSettings.DEFAULTS.withSecurity(
                     new SecuritySettings(true, List.of(SCRAM), Set.of(), Map.of("admin", verifiers))));
             otherCluster.controller.commitRecords(List.of(new MetadataRecord.PutUser("admin", verifiers)));
+            if (offsetsTopicExists) {
+                otherCluster.controller.commitRecords(List.of(new MetadataRecord.PutTopic(
+                        new UUID(1, salts.size()), Topic.OFFSETS_TOPIC_NAME, TopicConfig.DEFAULTS)));
+            }
             otherCluster.simulation.runForMs(10);
             TestClient client = otherCluster.connectClient(1);
             client.callApi(new SaslHandshakeRequestData().setMechanism(SCRAM), SaslHandshakeResponseData.class);
@@ -214,7 +230,7 @@ class SaslTest {
                     .salt()));
         }
 
-        assertThat(Set.copyOf(salts).size()).as("distinct salts").isEqualTo(2);
+        return Set.copyOf(salts).size();
     }
 
     @Test

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,8 @@ final class ClientLoop {
     private final ResponseSender responseSender;
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(Sockets.MAX_READ_BYTES);
     private final ByteBuffer requestBuffer;
-    private long bufferedBytes;
+    private final LongSupplier totalBufferedBytes;
+    private final AtomicLong bufferedBytes = new AtomicLong();
     private volatile boolean congested;
 
     ClientLoop(
@@ -43,11 +46,13 @@ final class ClientLoop {
             IoLoop stateLoop,
             ClientLimits limits,
             int loopCount,
+            LongSupplier totalBufferedBytes,
             ThrottledLog log,
             Metrics.Counter rejections) {
         this.loop = loop;
         this.limits = limits;
 
+        this.totalBufferedBytes = totalBufferedBytes;
         this.log = log;
         this.rejections = rejections;
         // One request of the largest size must fit, however many loops share the limit.
@@ -137,10 +142,15 @@ final class ClientLoop {
     }
 
     void addBufferedBytes(long byteCount) {
-        bufferedBytes += byteCount;
-        if (congested != bufferedBytes > maxBufferedBytes / 3) {
+        bufferedBytes.setRelease(getBufferedBytes() + byteCount);
+        if (congested != getBufferedBytes() > maxBufferedBytes / 3) {
             congested = !congested;
         }
+    }
+
+    /** Thread-safe. */
+    long getBufferedBytes() {
+        return bufferedBytes.get();
     }
 
     /** Thread-safe. */
@@ -153,14 +163,20 @@ final class ClientLoop {
      * connection, so one ranking frees a sixteenth of the limit more than is needed.
      */
     void enforceBufferLimit() {
-        if (bufferedBytes <= maxBufferedBytes) {
+        if (getBufferedBytes() <= maxBufferedBytes) {
+            return;
+        }
+        // Beyond its share, a loop may use what the others leave free, up to half of the limit.
+        long availableBytes = limits.maxBufferedBytes() - (totalBufferedBytes.getAsLong() - getBufferedBytes());
+        long allowedBytes = Math.max(maxBufferedBytes, Math.min(availableBytes, limits.maxBufferedBytes() / 2));
+        if (getBufferedBytes() <= allowedBytes) {
             return;
         }
         long nowMs = loop.getMonotonicMs();
         Queue<ClientSocket> holders =
                 new PriorityQueue<>(Comparator.comparingLong(socket -> -socket.computeHeldByteMs(nowMs)));
         sockets.stream().filter(socket -> socket.computeHeldByteMs(nowMs) > 0).forEach(holders::add);
-        while (bufferedBytes > maxBufferedBytes - maxBufferedBytes / 16 && !holders.isEmpty()) {
+        while (getBufferedBytes() > allowedBytes - allowedBytes / 16 && !holders.isEmpty()) {
             rejectSocket(
                     holders.remove(),
                     "connections hold more than client.max.buffered.bytes=" + limits.maxBufferedBytes());
@@ -180,6 +196,7 @@ final class ClientLoop {
     }
 
     private void closeExpiredSockets() {
+        enforceBufferLimit();
         long nowMs = loop.getMonotonicMs();
         for (ClientSocket socket : List.copyOf(sockets)) {
             if (socket.computeTransferAgeMs(nowMs) > limits.transferTimeoutMs()) {

@@ -51,7 +51,8 @@ public final class KafkaListener {
         metrics.registerGauge("client_connections", "Open client connections.", () -> connectionCount);
         List<IoLoop> loops = networkLoops.isEmpty() ? List.of(stateLoop) : networkLoops;
         for (IoLoop loop : loops) {
-            clientLoops.add(new ClientLoop(loop, stateLoop, limits, loops.size(), log, rejections));
+            clientLoops.add(
+                    new ClientLoop(loop, stateLoop, limits, loops.size(), this::sumBufferedBytes, log, rejections));
         }
     }
 
@@ -94,6 +95,10 @@ public final class KafkaListener {
         if (!link.getSession().isAuthenticated()) {
             unauthenticatedLinks.add(link);
         }
+    }
+
+    private long sumBufferedBytes() {
+        return clientLoops.stream().mapToLong(ClientLoop::getBufferedBytes).sum();
     }
 
     private void removeLink(SessionLink link) {

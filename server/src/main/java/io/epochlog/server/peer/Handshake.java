@@ -37,17 +37,31 @@ record Handshake(int minVersion, int maxVersion, int serviceIndex, int senderId,
         source.skipBytes(Integer.BYTES);
         return new Handshake(
                 source.readUnsignedShort(),
-                source.readUnsignedShort(),
+                readMaxVersion(source),
                 source.readUnsignedShort(),
                 source.readInt(),
                 source.readInt());
+    }
+
+    /**
+     * One flipped bit would turn an offer into one of version 1, which has no checksums, so an offer has the complement of its
+     * highest version in the high byte. Releases before 0.3.1 send 0 there, and read such an offer as above their own version.
+     */
+    private static int readMaxVersion(ByteBuf source) {
+        byte complement = source.readByte();
+        int version = source.readUnsignedByte();
+        if (complement != 0 && complement != (byte) ~version) {
+            throw new MalformedDataException("the handshake is damaged at maxVersion=" + version);
+        }
+        return version;
     }
 
     ByteBuf encode() {
         return Unpooled.buffer(SIZE_BYTES)
                 .writeInt(MAGIC)
                 .writeShort(minVersion)
-                .writeShort(maxVersion)
+                .writeByte(minVersion == maxVersion ? 0 : ~maxVersion)
+                .writeByte(maxVersion)
                 .writeShort(serviceIndex)
                 .writeInt(senderId)
                 .writeInt(receiverId);

@@ -55,7 +55,7 @@ class EpollSocketIoTest {
     void neverBypassesAHandlerSuchAsTls() throws IOException {
         IoLoop loop = fixture.startLoop(Transport.EPOLL);
         ClientLoop clientLoop =
-                new ClientLoop(loop, loop, ClientLimits.DEFAULTS, 1, new ThrottledLog(ClientLoop.class), _ -> {});
+                new ClientLoop(loop, loop, ClientLimits.DEFAULTS, 1, () -> 0, new ThrottledLog(ClientLoop.class), _ -> {});
         EpollSocketChannel channel = new EpollSocketChannel();
         assertThat(clientLoop.createSocketIo(channel, null)).isInstanceOf(EpollSocketIo.class);
         channel.pipeline().addLast(new ChannelOutboundHandlerAdapter());

@@ -4,7 +4,6 @@ import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.Transport;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -13,7 +12,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeResponseTest {
     private static final int RESPONSE_BYTES = 31 << 20;
@@ -27,7 +25,6 @@ class LargeResponseTest {
 
     /** The JoinGroup response of a classic group's leader holds all subscriptions. Without it, the group never forms. */
     @Test
-    @ExpectedToFail(withExceptions = EOFException.class)
     void sendsResponseAboveOneNetworkThreadsShareOfBufferLimit() throws Exception {
         Transport transport = LoopFixture.listTransports().findFirst().orElseThrow();
         BlockingQueue<Object> events = new LinkedBlockingQueue<>();
