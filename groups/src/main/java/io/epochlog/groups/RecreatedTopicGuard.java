@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,16 +84,19 @@ record RecreatedTopicGuard(
         return commit.offsets().removeIf(entry -> refusedIndexes.contains(entry.partitionIndex()));
     }
 
-    /** The rebalance discards every member's positions, and {@code auto.offset.reset=latest} would then skip records. */
+    /**
+     * The rebalance discards every member's positions, and {@code auto.offset.reset=latest} would then skip records. KafkaJS
+     * commits a negative offset for none.
+     */
     private void addStartOffsets(OffsetChange commit) {
-        Set<Integer> committedIndexes =
-                commit.offsets().stream().map(CommittedOffset::partitionIndex).collect(Collectors.toSet());
         List<Integer> indexes = IntStream.range(0, machine.getTopics().getPartitionCount(commit.topicName()))
                 .boxed()
                 .toList();
-        Map<Integer, CommittedOffset> stored = findStoredOffsets(commit, indexes);
+        Map<Integer, CommittedOffset> latest = new HashMap<>(findStoredOffsets(commit, indexes));
+        commit.offsets().forEach(entry -> latest.put(entry.partitionIndex(), entry));
+        latest.values().removeIf(entry -> entry.offset() < 0);
         indexes.stream()
-                .filter(index -> !committedIndexes.contains(index) && !stored.containsKey(index))
+                .filter(index -> !latest.containsKey(index))
                 .forEach(index -> commit.offsets().add(new CommittedOffset(index, 0, -1, "")));
     }
 

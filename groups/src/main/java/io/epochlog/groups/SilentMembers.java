@@ -40,7 +40,7 @@ final class SilentMembers {
     void resumeTimeouts(int sessionTimeoutMs) {
         for (LiveRecords.Entry entry : shard.getLiveRecords().listEntries(machine.getGroupId())) {
             if (entry.getRecord().key() instanceof ConsumerGroupCurrentMemberAssignmentKey key
- && isKip848Member(key.memberId())) {
+                    && isKip848Member(key.memberId())) {
                 entriesByMemberId.put(key.memberId(), entry);
                 scheduler.restartTimer(
                         GroupMetadataManager.groupSessionTimeoutKey(key.groupId(), key.memberId()),

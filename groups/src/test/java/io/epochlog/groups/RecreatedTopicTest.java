@@ -113,6 +113,16 @@ class RecreatedTopicTest {
         assertThat(client.fetchOffsets()).isEmpty();
     }
 
+    @Test
+    void replacesNegativeOffsetWithZero() {
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitAsMember(-1, NO_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(commitAsMember(114, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+    }
+
     private void recreateTopic(int firstEpoch) {
         UUID topicId = new UUID(5, 5);
         fixture.deleteTopic("events");

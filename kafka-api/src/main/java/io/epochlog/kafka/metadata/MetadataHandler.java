@@ -1,8 +1,8 @@
 package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
-import io.epochlog.kafka.session.AdminConnectionCloser;
 import io.epochlog.kafka.security.AuthorizedOperations;
+import io.epochlog.kafka.session.AdminConnectionCloser;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ResponseFrame;

@@ -1,7 +1,9 @@
 package io.epochlog.systemtests.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.StockClients;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -39,12 +41,21 @@ class ForeignEpochSeekTest {
     }
 
     private boolean receivesRecordsOrDivergence(int leaderEpoch, Duration timeout) {
-        try (KafkaConsumer<String, String> consumer = fixture.getClients().createConsumer(Map.of(
-                "group.id", "epoch-" + leaderEpoch, "group.protocol", "consumer", "auto.offset.reset", "none", "enable.auto.commit", "false"))) {
+        try (KafkaConsumer<String, String> consumer = fixture.getClients()
+                .createConsumer(Map.of(
+                        "group.id",
+                        "epoch-" + leaderEpoch,
+                        "group.protocol",
+                        "consumer",
+                        "auto.offset.reset",
+                        "none",
+                        "enable.auto.commit",
+                        "false"))) {
             consumer.subscribe(List.of(TOPIC), new ConsumerRebalanceListener() {
                 @Override
                 public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-                    partitions.forEach(partition -> consumer.seek(partition, new OffsetAndMetadata(1, Optional.of(leaderEpoch), "")));
+                    partitions.forEach(partition ->
+                            consumer.seek(partition, new OffsetAndMetadata(1, Optional.of(leaderEpoch), "")));
                 }
 
                 @Override
