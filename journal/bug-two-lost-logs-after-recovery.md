@@ -9,6 +9,14 @@ forced election ends that, and loses nothing in this case.
 ISR without learning it, and then a second disk was emptied. In the other, two followers had emptied their logs after a forced election, which
 [now flags them](bug-emptied-followers.md), and had not rejoined yet.
 
+Three later seeds end in the same state:
+
+| Seed | Code | Flagged logs |
+|---|---|---|
+| 900203275 | 43fb722b | A follower that emptied its log after a forced election, and caught up without rejoining; an emptied disk |
+| 900137031 | 99531329 | All three: two such followers, still empty, and the forced leader's rolled-back disk |
+| 900138783 | 99531329 | A rolled-back disk, and the empty log of a replica that a reassignment added after the recovery |
+
 **Not fixed.** The same reports arise if the two flagged replicas were the ISR and lost acknowledged records, and then only an operator may
 elect (R9). Storing the partition's epoch with each flag should decide the first seed, because a log that holds a later epoch has everything that
 was committed before the loss. That needs a new format and a new run of the model of R16, and would not decide the second seed. It was not built.

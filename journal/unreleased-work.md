@@ -87,3 +87,4 @@ Each campaign was stopped for newer code, so none ran its coverage check. These 
 | 800012748 | Two logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
 | 900109048 | A recovery dropped a user that was acknowledged together with earlier barriers | [Fixed](bug-recovery-drops-concurrent-change.md). The fix changes the seed's schedule, so a scenario test shows it |
 | 900101149 | **The checker.** It dated a deletion by the last committed epoch, 3, although epoch 5 accepted it. The paused, deposed leader of epoch 4 then counted as a later leader | It exempts epochs that ended before the request (`RecordDeletionEpochTest`). Such a leader can serve the deleted records until it learns of its successor |
+| 900203275, 900137031, 900138783 | Two or three logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
