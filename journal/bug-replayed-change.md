@@ -12,3 +12,6 @@ still read the old connection.
 **Test.** `ChangeOrderTest.ignoresCopyOfResentChangeOnReplacedControllerConnection`.
 
 **Cost.** None.
+
+**Lead, not run.** The old connection is still read if its controller loses and regains the leadership within 10 s, and the copy arrives before the broker's
+next heartbeat there.

@@ -1,6 +1,6 @@
 # Two logs flagged as lost keep a partition offline after a recovery (open)
 
-**Found by** the simulator: seed 110027234 of the [unreleased work](unreleased-work.md), and seed 800012748.
+**Found by** the simulator: seed 110027234 of the [unreleased work](unreleased-work.md), and seeds 800012748 and 900004090.
 
 **Symptom.** After `cluster recover`, a partition has no leader although every replica has reported and one holds every record. A
 forced election ends that, and loses nothing in this case.
@@ -22,3 +22,11 @@ elect (R9). Storing the partition's epoch with each flag should decide the first
 was committed before the loss. That needs a new format and a new run of the model of R16, and would not decide the second seed. It was not built.
 
 **Test.** `LostLogRecoveryTest.leaderIsElectedWithoutAnOperator` is expected to fail, and `forcedElectionKeepsEveryRecord` shows the workaround.
+
+In seed 900004090, one follower was flagged after a forced election and the other's disk was emptied. One rule needs no new format: a replica outside the
+recovered ISR, whose own image is newer than its loss, reports no flag. It was not built, because the flagged replicas are members in that seed.
+
+**Unmounted directories.** An independent tester (a model) found the same end without any loss: two brokers run on empty mount points during the recovery, and
+then on their volumes. The changed directory ID flags all their logs. The broker cannot drop that flag, because it gets the same answer for an old disk that
+replaces an intact one. The controller would have to store that it has seen only empty directories since the recovery, which was not built.
+`RecoveryWithoutCopyTest.intactDisksElectLeaderAfterRecoveryOnUnmountedDirectories` is expected to fail.

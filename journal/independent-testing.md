@@ -38,7 +38,6 @@ connection reset, the client's `_fail_batch` raises "'KafkaConnectionError' obje
 
 ## Leads that nobody has run
 
-- A controller whose disk hangs keeps sending statuses.
 - A damaged header in an unused WAL file would mark all partitions as damaged.
 - The copy marker is renewed before repairs finish, so a crash then might skip the full check of a restored directory.
 - A broker that restarted without a free byte did not serve within 30 s, once, also on 0.2.0.

@@ -84,7 +84,8 @@ Each campaign was stopped for newer code, so none ran its coverage check. These 
 | 800001228, 800001434, 800003349 | **The simulated producer.** After expiring a record, it closed the holes that acknowledged batches had left, and so resent stored records under other sequences of the same epoch | It keeps the epoch only if its pending sequences are consecutive. A second model confirmed that change |
 | 800003083 | A sixfold slow mark | [Fixed](bug-slow-mark-after-separate-incident.md); it passes with that fix |
 | 800011451, 800032223 | A producer with constant timestamps, whose sequence 0 was never stored, failed in every later epoch | Fixed in b42cf867: an empty producer entry at the log start proves that no batch was deleted. The fix was not tried on these seeds |
-| 800012748 | Two logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
+| 900023618 | A recovery dropped a forced election | [Fixed](bug-recovery-drops-forced-election.md); the fix was not tried on this seed |
+| 800012748, 900004090 | Two logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
 | 900109048 | A recovery dropped a user that was acknowledged together with earlier barriers | [Fixed](bug-recovery-drops-concurrent-change.md). The fix changes the seed's schedule, so a scenario test shows it |
 | 900101149 | **The checker.** It dated a deletion by the last committed epoch, 3, although epoch 5 accepted it. The paused, deposed leader of epoch 4 then counted as a later leader | It exempts epochs that ended before the request (`RecordDeletionEpochTest`). Such a leader can serve the deleted records until it learns of its successor |
 | 900203275, 900137031, 900138783 | Two or three logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |

@@ -2,6 +2,7 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.OperatorException;
@@ -10,6 +11,8 @@ import io.epochlog.testkit.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class FiveVotersTest {
     private static final Endpoint ENDPOINT = new Endpoint("unused", 9093);
@@ -36,6 +39,17 @@ class FiveVotersTest {
 
     @Test
     void losesEntryBeyondFaultLimitOfOneOldDisk() {
+        assertThatThrownBy(restartWithTwoOldDisks()::awaitConvergence).hasMessageContaining("caught up at index");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void keepsEntriesOnTwoOldDisksWhileAThirdVoterIsDown() {
+        assertThat(catchThrowable(restartWithTwoOldDisks()::awaitConvergence) == null)
+                .isTrue();
+    }
+
+    private static TestQuorum restartWithTwoOldDisks() {
         TestQuorum quorum = TestQuorum.startVoters(new TestQuorum(1, 5));
         quorum.getSimulation().runForMs(500);
         List.of(4, 5).forEach(id -> quorum.getNode(id).kill());
@@ -48,7 +62,7 @@ class FiveVotersTest {
         List.of(1, 2, 3).forEach(id -> quorum.getNode(id).kill());
         backups.forEach((id, backup) -> quorum.getNode(id).getDisk().restoreSnapshot(backup));
         quorum.getOtherIds(1).forEach(quorum::startVoter);
-        assertThatThrownBy(quorum::awaitConvergence).hasMessageContaining("caught up at index");
+        return quorum;
     }
 
     @Test

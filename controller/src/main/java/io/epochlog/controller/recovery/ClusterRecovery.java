@@ -10,6 +10,7 @@ import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.raft.OfflineLog;
 import io.epochlog.raft.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
@@ -192,16 +193,28 @@ public final class ClusterRecovery {
                         image = image.applyRecords(
                                 imageIndex, RecordList.decodePayload(payload).records());
                     }
-                    // Without the lost brokers, the others can lack acknowledged changes that this controller still
-                    // has.
-                    boolean localImageNewer = !options.lostBrokerIds().isEmpty()
-                            && localImage.getGeneration() == image.getGeneration()
-                            && localImage.descendsFrom(image);
-                    installImage(
-                            generation,
-                            localImageNewer ? runtime.nodeId() : brokerId,
-                            localImageNewer ? localImage : image);
+                    installNewestImage(generation, brokerId, image);
                 });
+    }
+
+    /** If brokers or their copies are lost, the others can lack acknowledged changes that this controller still has. */
+    private void installNewestImage(int generation, int brokerId, MetadataImage image) {
+        boolean localImageNewer = localImage.getGeneration() == image.getGeneration() && localImage.descendsFrom(image);
+        if (localImageNewer && !options.lostBrokerIds().isEmpty()) {
+            installImage(generation, runtime.nodeId(), localImage);
+        } else if (localImageNewer
+                && localImage.getHistory().stableBarrier() > image.getHistory().lastBarrier()) {
+            // The members of the local image have no copies left, so those that promised the generation replace them.
+            installImage(
+                    generation,
+                    runtime.nodeId(),
+                    localImage.applyRecords(
+                            localImage.getIndex(),
+                            List.of(new MetadataRecord.SetBrokerQuorum(
+                                    image.getHistory().quorum()))));
+        } else {
+            installImage(generation, brokerId, image);
+        }
     }
 
     private void installImage(int generation, int sourceNodeId, MetadataImage image) {

@@ -93,13 +93,29 @@ public final class TopicAdminHandler {
                     result.setErrorCode(refusal.getCode()).setErrorMessage(refusal.message());
                     continue;
                 }
-                forwarder.forwardChange(
-                        new ControllerRequest.DeleteTopic(KafkaIds.toUuid(result.topicId())),
-                        barrier,
-                        error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message()));
+                barrier.addPart();
+                forwarder.sendChange(new ControllerRequest.DeleteTopic(KafkaIds.toUuid(result.topicId())), reply -> {
+                    ApiError error = reply instanceof ControllerReply.Failure failure
+                            ? ApiError.convertFailure(failure)
+                            : findRecreationError(requested.name(), imageCurrent);
+                    if (error != null) {
+                        result.setErrorCode(error.getCode()).setErrorMessage(error.message());
+                    }
+                    barrier.completePart();
+                });
             }
             barrier.completePart();
         });
+    }
+
+    /** A stale image can resolve {@code name} to a deleted topic's ID, whose deletion succeeds as a resend. */
+    private @Nullable ApiError findRecreationError(@Nullable String name, boolean imageCurrent) {
+        return imageCurrent || name == null || context.getImage().findTopic(name) == null
+                ? null
+                : new ApiError(
+                        Errors.REQUEST_TIMED_OUT,
+                        "topic=" + name
+                                + " was recreated while this broker reached no controller, and still exists; repeat the request if it still applies");
     }
 
     /** Gives a topic's name and its ID the same key. */

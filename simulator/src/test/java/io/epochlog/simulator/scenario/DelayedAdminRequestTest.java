@@ -66,6 +66,19 @@ final class DelayedAdminRequestTest {
     }
 
     @Test
+    void deletionByNameFailsAtBrokerThatMissedTheRecreation() {
+        scenario.partitionNode(A, SimulatedCluster.CONTROLLER_IDS);
+        scenario.callController(B, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID));
+        scenario.callController(
+                B,
+                new ControllerRequest.CreateTopic(
+                        NEW_PARTITION_ID.topicId(), Scenario.TOPIC_NAME, 1, 3, List.of(), Map.of(), false));
+        scenario.simulation.scheduleMs(1_100, scenario.simulation.getNetwork()::unblockAllLinks);
+
+        assertThat(scenario.connectClient(A).deleteTopic()).isEqualTo("REQUEST_TIMED_OUT");
+    }
+
+    @Test
     void deletionIsNotSentToControllersThatStartAfterItsClientDisconnected() {
         scenario.commitRecords(A, 10);
         scenario.runForMs(500);

@@ -21,6 +21,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -188,6 +190,13 @@ final class KafkaTestClient implements ClientConnection {
             var partition = response.topics().getFirst().partitions().getFirst();
             return formatResult(partition.errorCode(), "offset=" + partition.offset());
         });
+    }
+
+    String deleteTopic() {
+        sendRequest(new DeleteTopicsRequestData().setTopicNames(List.of(Scenario.TOPIC_NAME)), 4);
+        return receiveResult(
+                DeleteTopicsResponseData.class,
+                response -> formatResult(response.responses().iterator().next().errorCode(), "deleted"));
     }
 
     String deleteRecords(long offset) {
