@@ -8,6 +8,6 @@
 
 **Fix.** It asks for at most 256 KiB. A single batch that takes longer than that timeout still never arrives, which the manual now states.
 
-**Test.** Only the tester's script.
+**Test.** `CommandNetworkTest.consumeReadsABacklogOverASlowLink`.
 
 **Cost.** A lower rate on links with a long round trip.

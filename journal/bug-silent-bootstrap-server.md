@@ -8,6 +8,6 @@
 
 **Fix.** The other servers are probed 250 ms after the first, and the command begins with the one that accepts.
 
-**Test.** `ConnectionOptionsTest` checks the order. The duration was checked only with the tester's script.
+**Test.** `ConnectionOptionsTest` and `CommandNetworkTest.operatorCommandDoesNotWaitForASilentBootstrapServer`.
 
 **Cost.** None.
