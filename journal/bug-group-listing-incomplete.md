@@ -5,6 +5,7 @@
 - **Fix:** A partition without a live leader gives COORDINATOR_NOT_AVAILABLE. The previous leader lists a moved partition's groups for 2 s more; an error would not help, since clients repeat only the failed broker's request.
 - **Repeated groups:** KafkaJS and librdkafka reported a moved group twice. Clients that do not merge listings now get an error in those 2 s.
 - **After a restart:** librdkafka asks only the brokers that it knows, and silently missed a restarted broker's groups until its next Metadata request. A broker now remembers whom it gave a list without that broker, adds an error to their listing, and closes the connection, which makes the client ask again (`OmittedBrokers`).
+- **Regression:** another tester found that librdkafka's deprecated `list_groups` hides these two errors and drops that broker's groups. It sends version 0, which now gets neither, so it keeps both faults (`GroupHandlerTest`).
 - **Open for kafka-python:** it has the same cache, but its admin client does not survive a disconnect, and an error alone would persist for 5 minutes (`GroupHandlerTest`).
 - **Open:** the protocol has no snapshot across brokers, so answers that are more than 2 s apart can still miss a move (`KnownGroupIssuesTest`). A broker cannot tell a late retry from a new listing. After the fix, the tester's script saw 1 incomplete listing in 4,522, against 3 to 21 before; that one was not traced.
 - **Test:** `MembershipTest.refusesListingWhileOffsetsPartitionHasNoCoordinator`, `CoordinatorDisruptionTest.listsGroupsOfMovedPartitionBriefly` and `refusesListingOfMovedPartitionToClientThatWouldRepeatItsGroups`, `GroupHandlerTest`.

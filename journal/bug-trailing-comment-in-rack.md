@@ -6,7 +6,8 @@
 
 **Cause.** Only `#` counted as the start of a comment.
 
-**Fix.** `;`, `!` and `//` after white space are refused too.
+**Fix.** `;`, `!` and `//` after white space are refused too. The first attempt also refused `super.users=User:a ; User:b`, which
+an independent tester (a model) found.
 
 **Test.** `NodeConfigTest.namesTheCauseOfAnError`.
 

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "consume", description = "Print the records of a topic, one per line.")
 final class ConsumeCommand implements Callable<Integer> {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+    private static final Duration REVOCATION_COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
     /** A response must arrive within the short request timeout, also at 2 Mbit/s. */
     private static final int MAX_FETCH_BYTES = 256 << 10;
@@ -185,7 +187,7 @@ final class ConsumeCommand implements Callable<Integer> {
                 @Override
                 public void onPartitionsRevoked(Collection<TopicPartition> revokedPartitions) {
                     if (polling) {
-                        commitPositions(consumer);
+                        commitRevokedPositions(consumer);
                     }
                 }
 
@@ -278,6 +280,15 @@ final class ConsumeCommand implements Callable<Integer> {
             command.commandLine()
                     .getErr()
                     .println("warning: a rebalance prevented a commit; the group may receive the last records again");
+        }
+    }
+
+    /** The rebalance can follow the topic's deletion, after which the commit is refused. */
+    private void commitRevokedPositions(KafkaConsumer<byte[], byte[]> consumer) {
+        try {
+            consumer.commitSync(REVOCATION_COMMIT_TIMEOUT);
+        } catch (KafkaException e) {
+            command.commandLine().getErr().println("warning: cannot commit before a rebalance: " + e.getMessage());
         }
     }
 

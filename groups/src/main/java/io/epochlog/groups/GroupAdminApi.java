@@ -39,7 +39,7 @@ final class GroupAdminApi {
     }
 
     /** The list is complete or an error: a partition that cannot answer makes the client retry. */
-    void listGroups(ListGroupsRequestData request, GroupClient client, Consumer<ApiMessage> callback) {
+    void listGroups(short version, ListGroupsRequestData request, GroupClient client, Consumer<ApiMessage> callback) {
         if (router.hasUnservedPartition()) {
             callback.accept(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
             return;
@@ -69,7 +69,8 @@ final class GroupAdminApi {
                                         responses.stream()
                                                 .flatMap(response -> response.groups().stream())
                                                 .toList(),
-                                        client.mergesListings(),
+                                        // With version 0, librdkafka hides an error and omits the groups.
+                                        client.mergesListings() || version == 0,
                                         onListing)));
     }
 

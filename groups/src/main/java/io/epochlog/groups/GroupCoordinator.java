@@ -63,7 +63,7 @@ public final class GroupCoordinator implements GroupService {
             case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, callback);
             case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
             case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);
-            case ListGroupsRequestData data -> admin.listGroups(data, client, callback);
+            case ListGroupsRequestData data -> admin.listGroups(context.apiVersion(), data, client, callback);
             case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);
             case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(context, data, callback);
             case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, client, callback);

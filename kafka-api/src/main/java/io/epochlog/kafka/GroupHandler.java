@@ -114,8 +114,9 @@ final class GroupHandler implements RequestDecoder {
         if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
             new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
         } else if (response instanceof ListGroupsResponseData listing
+                && exchange.getVersion() > 0
                 && omittedBrokers.checkListing(session, broker.getImage())) {
-            // librdkafka reports both the error and the groups.
+            // librdkafka reports both the error and the groups. With version 0 it would report neither.
             exchange.sendResponse(listing.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
             session.closeAfterRequests();
         } else {

@@ -51,6 +51,12 @@ class GroupHandlerTest {
         assertThat(listGroups(connectClient("librdkafka"))).isEqualTo(Errors.NONE);
     }
 
+    /** Its {@code rd_kafka_list_groups} sends version 0, and silently drops the groups of a response with an error. */
+    @Test
+    void addsNoErrorToListingOfVersion0() {
+        assertThat(listGroups(connectDuringCoordinatorRestart("librdkafka"), 0)).isEqualTo(Errors.NONE);
+    }
+
     /** Its admin client neither refreshes its brokers after an error nor survives a disconnect. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
@@ -77,7 +83,11 @@ class GroupHandlerTest {
     }
 
     private Errors listGroups(TestClient client) {
-        client.sendRequest(new ListGroupsRequestData());
+        return listGroups(client, ListGroupsRequestData.HIGHEST_SUPPORTED_VERSION);
+    }
+
+    private Errors listGroups(TestClient client, int version) {
+        client.sendRequest(new ListGroupsRequestData(), version);
         cluster.simulation.runForMs(10);
         cluster.getBroker(1)
                 .runtime()

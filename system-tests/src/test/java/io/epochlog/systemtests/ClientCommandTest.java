@@ -217,6 +217,28 @@ class ClientCommandTest {
         }
     }
 
+    @Test
+    @Tag("long")
+    void groupConsumerReadsARecreatedTopicFromItsStart() throws Exception {
+        String topic = clients.createTopic("recreated", 1);
+        List<LogRecord> records = clients.produceRecords(topic, 10);
+        try (TestProcess consumer = CLUSTER.createCommand("consume", topic, "--group", topic, "--from-beginning")
+                .start()) {
+            consumer.waitForOutput(records.getLast().value());
+            assertThat(Polling.waitUntil(StockClients.TIMEOUT, () -> hasCommittedOffset(topic)))
+                    .isTrue();
+            CLUSTER.runCommandInJvm("topic", "delete", topic).assertSuccess();
+            clients.createTopic(topic, 2);
+            for (String partition : List.of("0", "1")) {
+                CLUSTER.createCommand("produce", topic, "--partition", partition)
+                        .setInput("recreated-" + partition)
+                        .run()
+                        .assertSuccess();
+                consumer.waitForOutput("recreated-" + partition);
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"create", "alter"})
     void topicCommandRefusesTwoValuesOfOneSetting(String action) {

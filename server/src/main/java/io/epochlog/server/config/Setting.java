@@ -23,7 +23,8 @@ public record Setting<T>(
     private static final List<Map.Entry<Pattern, String>> FOREIGN_SYNTAX = List.of(
             Map.entry(Pattern.compile("\\$[{(]|(^|/)\\$\\w|\\{\\{|^~"), "variables and ~ are not expanded"),
             Map.entry(Pattern.compile("^[\"']"), "a value must not be quoted"),
-            Map.entry(Pattern.compile("(^|\\s)#|\\s(;|!|//)"), "a comment needs a line of its own"));
+            Map.entry(
+                    Pattern.compile("(^|\\s)#|\\s(;(?![\\s;]*(User:|$))|!|//)"), "a comment needs a line of its own"));
 
     T parseValue(String text) {
         for (Map.Entry<Pattern, String> syntax : FOREIGN_SYNTAX) {

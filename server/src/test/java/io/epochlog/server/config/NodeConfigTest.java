@@ -64,6 +64,11 @@ class NodeConfigTest {
     }
 
     @Test
+    void acceptsSpacesAroundTheSeparatorOfSuperUsers() {
+        assertThat(SecurityCatalog.SUPER_USERS.parseValue("User:a ; User:b ;")).hasSize(2);
+    }
+
+    @Test
     void replacesOnlyConfiguredComponentsOfModuleSettings() throws IOException {
         NodeConfig config = readConfig(BROKER + "fetch.max.pacing.ms=7");
 
