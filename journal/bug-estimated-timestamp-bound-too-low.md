@@ -11,3 +11,8 @@ timestamp above its default value, and does not know of a limit that was lowered
 **Test.** `DeletedBatchMatchTest.renumberedBatchConflictsIfTheTopicAllowsTimestampsFarAhead`.
 
 **Cost.** On such a topic, a new producer epoch fails for as long as the limit, instead of an hour.
+
+**Open.** The estimate also refuses valid records. A tester (a model) showed that one oversized record stops a librdkafka producer for up to
+an hour after an upgrade, even a finalized one, if retention has deleted its batches. An exact bound for the later batches was considered. It
+needs a new stored field, and does not cover the producer's earlier batches, which can be unanswered at a former leader and can have had any
+timestamp up to the estimate. `newEpochContinuesSoonAfterAnUpgrade` is the expected failure.

@@ -40,7 +40,7 @@ final class BatchDigestReader {
             Map<Long, ProducerEntry> entriesByOffset = new TreeMap<>();
             for (ProducerEntry entry : entries) {
                 List<ProducerBatch> batches = entry.listBatches().reversed();
-                if (age < batches.size()) {
+                if (age < batches.size() && batches.get(age).baseOffset() >= log.start().offset()) {
                     entriesByOffset.put(batches.get(age).baseOffset(), entry);
                 }
             }
@@ -88,20 +88,14 @@ final class BatchDigestReader {
         }
     }
 
-    /** The damage of a chunk is usually in another batch. */
     private void addSalvagedDigest(ProducerEntry entry, long offset) {
         ProducerBatch listed = entry.listBatches().stream()
                 .filter(batch -> batch.baseOffset() == offset)
                 .findFirst()
                 .orElseThrow();
-        SegmentSalvage salvage =
-                new SegmentSalvage(reader, partitionId, log, new OffsetRange(offset, listed.getEndOffset()));
-        for (BatchCopy copy : salvage.readBatches().copy().batches()) {
-            if (copy.evidence() != BatchCopy.Evidence.CORRECTED
-                    && BatchHeader.getProducerId(copy.bytes(), 0) == entry.getProducerId()
-                    && listed.equals(ProducerBatch.readFrom(copy.bytes()))) {
-                setDigest(entry, copy.bytes());
-            }
+        ByteBuffer salvaged = SegmentSalvage.findProducerBatch(reader, partitionId, log, entry.getProducerId(), listed, _ -> false);
+        if (salvaged != null) {
+            setDigest(entry, salvaged);
         }
     }
 

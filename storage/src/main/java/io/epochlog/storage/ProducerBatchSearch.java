@@ -267,7 +267,12 @@ final class ProducerBatchSearch {
                             throw e;
                         }
                         // No repair restores an expired batch.
-                        target.addDeletedRecords(stored, null, maxTimestampMs);
+                        ByteBuffer salvaged = SegmentSalvage.findProducerBatch(reader, partitionId, storedLog, producerId, stored, corrected -> BatchHeader.hasSameContent(corrected, batch));
+                        if (salvaged != null) {
+                            target.addRecords(salvaged);
+                        } else {
+                            target.addDeletedRecords(stored, null, maxTimestampMs);
+                        }
                     }
                 },
                 this::continueSearch);

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.function.ToLongFunction;
 import io.epochlog.metadata.PartitionId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -71,6 +72,7 @@ final class SnapshotCapture {
             new BatchDigestReader(reader, partitionId, producerSource).addCachedDigests(overlay, unflushedBatches);
         }
         return buildSnapshot(
+                reader,
                 offset,
                 new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));
     }
@@ -103,7 +105,7 @@ final class SnapshotCapture {
             }
             return null;
         };
-        return buildSnapshot(offset, writer.writeTransferableRun(entries, offset))
+        return buildSnapshot(reader, offset, writer.writeTransferableRun(entries, offset))
                 .markEntriesOmitted();
     }
 
@@ -114,12 +116,20 @@ final class SnapshotCapture {
                 : cachedBatches.getBaseOffset(cachedBatches.findIndex(logStartOffset));
     }
 
-    private LogSnapshot buildSnapshot(long offset, ProducerRun producers) {
-        return createSnapshotWithoutProducers(offset).withProducers(producers);
+    private LogSnapshot buildSnapshot(SegmentReader reader, long offset, ProducerRun producers) {
+        StoredProducers stored = new StoredProducers(reader, partitionId, storedLog);
+        // The batches from offset on can be uncommitted, and their retries must stay above the bound.
+        ToLongFunction<Segment> timestampBound = segment -> stored.findTimestampBound(
+                segment.endOffset() > offset ? segment.truncateTo(new RetentionMark(offset, 0, 0)) : segment);
+        return createEmptySnapshot(offset, timestampBound).withProducers(producers);
     }
 
     LogSnapshot createSnapshotWithoutProducers(long offset) {
-        DroppedTimestamps timestamps = storedLog.computeTimestampsBelow(offset);
+        return createEmptySnapshot(offset, Segment::maxTimestampMs);
+    }
+
+    private LogSnapshot createEmptySnapshot(long offset, ToLongFunction<Segment> timestampBound) {
+        DroppedTimestamps timestamps = storedLog.computeTimestampsBelow(offset, timestampBound);
         for (int index = cachedBatches.findIndex(offset) - 1; index >= 0 && timestamps != null; index--) {
             timestamps = timestamps.addTimestamp(cachedBatches.getMaxTimestampMs(index));
         }

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.ArrayList;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.segment.IndexPage;
@@ -116,7 +117,8 @@ record StoredProducers(
             LOG.debug("Using the timestamp bound of a whole file of partition={}: {}", partitionId, e.getMessage());
             return segment.maxTimestampMs();
         }
-        return maxTimestampMs;
+        // A rebuilt index has no bound for a damaged chunk.
+        return Math.min(maxTimestampMs, segment.maxTimestampMs());
     }
 
     private long readMaxTimestampMs(long startOffset, long endOffset) throws DamagedDataException {
@@ -263,13 +265,13 @@ record StoredProducers(
             ProducerSnapshot snapshot, long endOffset, ProducerRunWriter writer, int maxRunCount, boolean addsDigests)
             throws IOException, DamagedDataException {
         IndexReader indexReader = reader.getIndexReader();
-        List<ProducerRun> runs = snapshot.listRuns();
         Map<Long, ProducerEntry> changes = new HashMap<>();
         SegmentIndex.ProducerBatchVisitor visitor = (producerId, epoch, firstSequence, recordCount, baseOffset) ->
                 changes.computeIfAbsent(producerId, ProducerEntry::new)
                         .addBatch(epoch, firstSequence, recordCount, baseOffset);
         Consumer<Collection<ProducerEntry>> digests =
                 addsDigests ? new BatchDigestReader(reader, partitionId, log)::addDigests : _ -> {};
+        List<ProducerRun> runs = addsDigests ? addDigestsToRecentRuns(snapshot, writer, digests) : snapshot.listRuns();
         long offset = snapshot.offset();
         int runCount = 0;
         for (Segment segment : log.listSegmentsFrom(offset)) {
@@ -294,6 +296,29 @@ record StoredProducers(
         }
         digests.accept(changes.values());
         return new PendingState(endOffset, runs, changes);
+    }
+
+    /** Rewrites the runs that the start snapshot does not share, which have no digests of their own batches. */
+    private List<ProducerRun> addDigestsToRecentRuns(
+            ProducerSnapshot snapshot, ProducerRunWriter writer, Consumer<Collection<ProducerEntry>> digests)
+            throws IOException, DamagedDataException {
+        List<ProducerRun> runs = new ArrayList<>();
+        for (ProducerRun run : snapshot.listRuns()) {
+            if (log.startProducers().listRuns().contains(run)) {
+                runs.add(run);
+                continue;
+            }
+            ProducerCursor source = new ProducerRunCursor(reader.getDisk(), partitionId, run);
+            ProducerCursor entries = () -> {
+                ProducerEntry entry = source.readEntry();
+                if (entry != null) {
+                    digests.accept(List.of(entry));
+                }
+                return entry;
+            };
+            runs.add(writer.writeRun(entries, run.offset(), 0));
+        }
+        return runs;
     }
 
     private ProducerEntry searchSnapshot(ProducerSnapshot snapshot, long producerId) throws DamagedDataException {

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -203,6 +204,47 @@ class DeletedBatchMatchTest {
     }
 
     @Test
+    void intactBatchOfADamagedChunkIsComparedUntilItsSegmentIsDropped() {
+        commitBatch(createBatch(1, 0, TIMESTAMP_MS, "b"));
+        commitBatch(createBatch(2, 0, TIMESTAMP_MS, "c"));
+        replicas.evictCaches();
+        first.getLog().advanceLogStart(2);
+        first.disk.flipBit(first.listFiles(".segment").getFirst(), 8L * (SegmentChunks.HEADER_BYTES + BatchHeader.SIZE_BYTES));
+
+        assertThat(matchBatch(first, createBatch(1, 0, TIMESTAMP_MS, "b"))).isEqualTo(new BatchMatch.Stored(1, 2));
+        assertThat(matchBatch(first, createBatch(0, 0, TIMESTAMP_MS, "a"))).isEqualTo(new BatchMatch.Stored(0, 1));
+    }
+
+    @Test
+    void batchesGetDigestsIfOnlyTheRecentSnapshotHasTheirEntries() {
+        for (int producerId = 1; producerId <= PRODUCER_COUNT; producerId++) {
+            commitBatch(createBatch(producerId, 0, TIMESTAMP_MS, "a"));
+        }
+        replicas.evictCaches();
+        replicas.unreachableIndexes.addAll(List.of(1, 2));
+        String path = first.listFiles(".segment").stream().min(Comparator.comparingInt(String::length)).orElseThrow();
+        first.getLog().advanceLogStart(PRODUCER_COUNT + 1);
+        first.awaitDurable();
+        first.disk.deleteTree(path);
+        first.disk.deleteTree(path.replace(".segment", ".index"));
+        first.restartAfterPowerLoss();
+        first.evictCache();
+
+        assertThat(matchBatch(first, createBatch(50, 0, TIMESTAMP_MS, "a"))).isEqualTo(new BatchMatch.Stored(50, 51));
+    }
+
+    @Test
+    void timestampBoundOfASnapshotExcludesTheRetainedBatchesOfItsSegment() {
+        commitBatch(createBatch(1, 0, TIMESTAMP_MS + 1, "b"));
+        replicas.evictCaches();
+        first.getLog().advanceLogStart(1);
+
+        assertThat(first.<LogSnapshot>awaitResult(first.getLog()::createSnapshot).droppedTimestamps())
+                .extracting(DroppedTimestamps::maxMs)
+                .isEqualTo(TIMESTAMP_MS);
+    }
+
+    @Test
     void largeBatchThatIsDeletedBeforeItsCheckpointGetsItsDigest() {
         StoreFixture fixture = new ReplicatedStores(1, 1, StorageSettings.DEFAULTS).getStore(0);
         String value = "a".repeat(40_000);
@@ -240,6 +282,24 @@ class DeletedBatchMatchTest {
         fixture.getLog().setMaxTimestampAheadMs(maxAheadMs);
 
         assertThat(matchBatch(fixture, createBatch(0, 1, timestampMs, "a"))).isEqualTo(CONFLICT);
+    }
+
+    /** The estimated bound is an hour after the last append, and stays when the feature version rises. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void newEpochContinuesSoonAfterAnUpgrade() {
+        ReplicatedStores stores = new ReplicatedStores(1, 1, StorageSettings.TINY, FeatureVersion.V2);
+        StoreFixture fixture = stores.getStore(0);
+        ByteBuffer batch = createBatch(0, 0, TestBatches.APPEND_TIME_MS, "a");
+        BatchHeader.assignPosition(batch, 0, 0, 0);
+        fixture.getLog().startEpoch(0);
+        fixture.getLog().append(batch, TestBatches.APPEND_TIME_MS);
+        fixture.getLog().advanceHighWatermark(1);
+        fixture.getLog().advanceLogStart(1);
+        stores.evictCaches();
+        fixture.store.raiseFeatureVersion(FeatureVersion.V3);
+
+        assertThat(matchBatch(fixture, createBatch(0, 1, TestBatches.APPEND_TIME_MS + 15_000, "b"))).isEqualTo(ABSENT);
     }
 
     @Test

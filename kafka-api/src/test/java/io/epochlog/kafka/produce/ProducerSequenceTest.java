@@ -190,6 +190,19 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         assertThat(readValues()).isEqualTo("aa");
     }
 
+    /** sarama 1.45.2 retries in this way, and Java sends the same requests for a new, equal record. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void storesRetryWithNewEpochAndTimestampOnce() {
+        sendBatch(0, 0, "a");
+        cluster.simulation.runForMs(1_000);
+        reconnectClient();
+        timestampMs++;
+        sendBatch(1, 0, "a");
+        cluster.simulation.runForMs(1_000);
+        assertThat(readValues()).isEqualTo("a");
+    }
+
     @Test
     void forgetsRefusalOfIdleProducer() {
         assertResult(0, 2, "c", RETRY);

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.simulator.PromiseViolation;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -169,6 +170,24 @@ final class LostFileTest {
         scenario.runForMs(4_000);
 
         assertThat(scenario.getLeaderId()).isEqualTo(B);
+    }
+
+    /** A and B are in the same state as if the last batch had never been sent, in which case they must elect a leader. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void recordsSurviveIfTwoDisksDropThemWhileTheThirdReplicaIsDown() {
+        SimulatedDisk.Snapshot earlierA = disk.captureSnapshot();
+        SimulatedDisk.Snapshot earlierB = scenario.getNode(B).getDisk().captureSnapshot();
+        commitBatches(1);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        disk.restoreSnapshot(earlierA);
+        scenario.getNode(B).getDisk().restoreSnapshot(earlierB);
+
+        scenario.startBrokers(A, B);
+        scenario.runForMs(10_000);
+        scenario.startBrokers(C);
+
+        scenario.waitUntil(() -> scenario.getHighWatermark(A) == 1_010);
     }
 
     /** R2: a broker serves only once its new incarnation is in the WAL. */
