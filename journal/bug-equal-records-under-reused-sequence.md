@@ -11,8 +11,8 @@
 | @platformatic/kafka 1.35 | for concurrent sends, and after a failure | kept | no | up to 11 |
 | sarama | before 1.62.0, above epoch 0 | new if it rebuilds the batch | no | up to 11 |
 
-**Fix.** `RetryTimestamps` collects the two kinds of evidence in `docs/producers.md`, and `BatchMatcher` then compares timestamps.
-For those clients that also ends the refusals of a partly equal batch, and of a newer one under a deleted batch without a digest.
+**Fix.** `RetryTimestamps` collects the evidence in `docs/producers.md`. If the client has named its library, `BatchMatcher` compares timestamps.
+That also ends its refusals of a partly equal batch, and of a newer one under a deleted batch without a digest. Weaker evidence fails the batch.
 
 | Rejected evidence | Why |
 |---|---|
@@ -21,14 +21,18 @@ For those clients that also ends the refusals of a partly equal batch, and of a 
 | A retriable error, to see whether the repeat keeps its timestamps | sarama keeps them after an error response, but not after a connection error |
 | A flag in the producer ID | InitProducerId need not use the connection that named the client, and the ID has no unused bit |
 
+**Regression.** The first version also appended on the weaker evidence: a client ID that began with `kafka-python`, or an earlier batch
+without an error under the same sequence on the connection, from Produce version 9. A tester (a model) duplicated retries of KafkaJS under such
+an ID, and of kafka-ts 1.4, which rebuilds a whole request after one partition's error.
+
 **No fix is possible** for the rest. In one execution, KafkaJS sends record r under sequence s, times out, and retries it with a new
 timestamp. In the other it has no retries left, the application sends an equal record, and the client gives it sequence s and the same new
 timestamp. The broker receives the same bytes on the same connection at the same times; it must store one record in the first and two in
 the second. With equal timestamps, the new batch of any client is byte for byte its retry. An unnamed kafka-python on a new connection
 sends what an unnamed sarama sends as a retry. Failing all these batches would fail every KafkaJS retry after a lost response.
 
-**Tests.** `ProducerSequenceTest.appendsEqualRecordsUnderReusedSequence` and `appendsEqualRecordsWithOtherTimestampsOfClientThatKeepsThem`
-fail without the fix. `appendsEqualRecordsUnderSequenceThatKafkaJsReuses` is the expected failure.
+**Tests.** `ProducerSequenceTest.failsEqualRecordsThatAreInFlightUnderOneSequence` and `appendsEqualRecordsWithOtherTimestampsOfClientThatKeepsThem`.
+`appendsEqualRecordsUnderSequenceThatKafkaJsReuses` is the expected failure.
 
-**Cost.** One small allocation per batch, and up to 64 entries per connection, for clients other than Java and librdkafka from Produce
-version 9. An unknown client of that version that retried with new timestamps on a connection without an error would be duplicated.
+**Cost.** One small allocation per batch on connections without ApiVersions from Produce version 9. After a failed batch, kafka-python's equal
+records fail until it sends a different one.

@@ -31,7 +31,7 @@ The testers' scripts for eight storage findings and six producer findings were r
 | The bound of deleted timestamps uses the default limit | Reproduced and [fixed](bug-estimated-timestamp-bound-too-low.md). |
 | Final errors of validation do not wait for undecided batches | Read; still true. The renumbered batches are compared with the log, so they can fail but are not duplicated. |
 | A librdkafka consumer stalls after connection resets | Not run; it loses nothing. |
-| Refusals of a partly equal batch, or of one under a deleted batch without a digest | [Fixed](bug-equal-records-under-reused-sequence.md) for clients that keep timestamps. For KafkaJS, either can be a retry. |
+| Refusals of a partly equal batch, or of one under a deleted batch without a digest | [Fixed](bug-equal-records-under-reused-sequence.md) on a connection that named a client that keeps timestamps. For KafkaJS, either can be a retry. |
 | A new epoch with the timestamps of deleted records is refused | Read. A digest covers only a first record and a whole batch, while librdkafka renumbers any suffix. It would be proof only for a producer with at most five batches of one record, so it was not built. |
 
 ## Limits
@@ -40,7 +40,7 @@ The testers' scripts for eight storage findings and six producer findings were r
 |---|---|---|
 | L3 | Fixed | librdkafka reported offset -1. `ProducerSequenceTest.acknowledgesNoBatchWhileItsPredecessorAwaitsRetry`. |
 | L9 | No fix is possible | Two disks drop their last synced writes while the third replica is down. They and the controller are then in the same state as if the batch had never been sent, where two intact disks must elect a leader. Only a third synchronous witness for each commit would differ. `LostFileTest.recordsSurviveIfTwoDisksDropThemWhileTheThirdReplicaIsDown`. |
-| L10 | No fix is possible | Equal records under a reused sequence. [Fixed](bug-equal-records-under-reused-sequence.md) where timestamps prove the reuse; that file argues the rest. `ProducerSequenceTest.appendsEqualRecordsUnderSequenceThatKafkaJsReuses`. |
+| L10 | No fix is possible | Equal records under a reused sequence. [Fixed](bug-equal-records-under-reused-sequence.md) for recognized clients; that file argues the rest. `ProducerSequenceTest.appendsEqualRecordsUnderSequenceThatKafkaJsReuses`. |
 | L11 | No fix is possible | A retry of sarama 1.45.2 with a new epoch and new timestamps has the bytes of a new, equal record. A broker also cannot know an order that the client has not numbered. `ProducerSequenceTest.storesRetryWithNewEpochAndTimestampOnce`. |
 | L12 | Allowed by the brief | KafkaJS reports success for records that it never sent. No broker received or acknowledged them. |
 | L13 | Fixed | A search that reaches its bound fails the batch. `RetryEvidenceTest.failsBatchWhoseSearchReachesItsBound` and `failsEachRenumberedBatchOfEqualRecords`. |

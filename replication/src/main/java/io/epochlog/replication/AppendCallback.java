@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.storage.TimestampEvidence;
 /** Receives the components of an {@link AppendResult}, so that a caller that reuses its callback causes no allocation. */
 public interface AppendCallback {
     void handleResult(AppendResult.Status status, long baseOffset, boolean sequenceReused);
@@ -9,8 +10,7 @@ public interface AppendCallback {
         return 0;
     }
 
-    /** Returns whether there is evidence that the batch has the timestamps of its original, if it is a retry. */
-    default boolean keepsTimestamps() {
-        return false;
+    default TimestampEvidence getTimestampEvidence() {
+        return TimestampEvidence.NONE;
     }
 }

@@ -33,10 +33,7 @@ final class BatchMatcher {
     private final ProducerBatch received;
     private final ProducerBatch latest;
     private final long minTimestampMs;
-
-    /** Whether the client is known to retry with unchanged timestamps, so that other ones prove a reused sequence. */
-    private final boolean keepsTimestamps;
-
+    private final TimestampEvidence timestampEvidence;
     private final BitSet equalRecords = new BitSet();
     private @Nullable ProducerBatch previous;
     private @Nullable ProducerBatch oldestInEpoch;
@@ -76,8 +73,8 @@ final class BatchMatcher {
     private boolean originalPassed;
 
     /** {@code latest} is the producer's last batch in the log, and {@code minTimestampMs} the lowest in {@code batch}. */
-    BatchMatcher(ByteBuffer batch, long minTimestampMs, boolean keepsTimestamps, ProducerBatch latest) {
-        this.keepsTimestamps = keepsTimestamps;
+    BatchMatcher(ByteBuffer batch, long minTimestampMs, TimestampEvidence timestampEvidence, ProducerBatch latest) {
+        this.timestampEvidence = timestampEvidence;
         this.minTimestampMs = minTimestampMs;
         this.batch = batch;
         this.latest = latest;
@@ -153,7 +150,7 @@ final class BatchMatcher {
                     !previousSuperseded && stored.baseOffset() >= answeredOffset && maxTimestampMs >= minTimestampMs;
             return;
         }
-        if (keepsTimestamps && maxTimestampMs < minTimestampMs) {
+        if (timestampEvidence == TimestampEvidence.DECLARED && maxTimestampMs < minTimestampMs) {
             sequenceReused = true;
             return;
         }
@@ -210,6 +207,9 @@ final class BatchMatcher {
     }
 
     BatchMatch computeMatch() throws RecordFormatException {
+        if (timestampEvidence == TimestampEvidence.PRESUMED && !equalRecords.isEmpty() && !mayKeepTimestamps) {
+            return new BatchMatch.Conflict(true);
+        }
         if (isStored()) {
             // A response has one base offset, to which librdkafka adds each record's index even if it is -1.
             // The clients that set new timestamps do not.
@@ -262,7 +262,7 @@ final class BatchMatcher {
     private void compareInSameEpoch(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
         int indexShift = stored.getIndex(received.firstSequence());
         RecordComparison comparison = compareRecords(storedBatch, indexShift);
-        BitSet possibleRetries = keepsTimestamps ? comparison.identical() : comparison.sameContent();
+        BitSet possibleRetries = timestampEvidence == TimestampEvidence.DECLARED ? comparison.identical() : comparison.sameContent();
         BitSet matches = received.epoch() == 0 ? possibleRetries : comparison.identical();
         sequenceReused |= possibleRetries.cardinality() < stored.countSharedSequences(received);
         if (!matches.equals(possibleRetries)) {

@@ -39,7 +39,7 @@ final class ProducerBatchSearch {
     private final ReadExecutor reads;
     private final @Nullable DroppedTimestamps producerLoss;
     private final AnswerEvidence answerEvidence;
-    private final boolean keepsTimestamps;
+    private final TimestampEvidence timestampEvidence;
     private final ByteBuffer batch;
     private final long producerId;
     private final Consumer<BatchMatch> callback;
@@ -72,14 +72,14 @@ final class ProducerBatchSearch {
             ReadExecutor reads,
             @Nullable DroppedTimestamps producerLoss,
             int requestTimeoutMs,
-            boolean keepsTimestamps,
+            TimestampEvidence timestampEvidence,
             ByteBuffer batch,
             Consumer<BatchMatch> callback) {
         this.producerLoss = producerLoss;
         answerEvidence = new AnswerEvidence(log, requestTimeoutMs);
         this.log = log;
         this.cache = cache;
-        this.keepsTimestamps = keepsTimestamps;
+        this.timestampEvidence = timestampEvidence;
         this.reads = reads;
         this.batch = batch;
         long startOffset = log.getStoredLog().start().offset();
@@ -107,7 +107,7 @@ final class ProducerBatchSearch {
             while (!listedBatches.isEmpty() && (matcher == null || !matcher.isDecided())) {
                 ProducerBatch stored = listedBatches.removeFirst();
                 if (matcher == null) {
-                    matcher = new BatchMatcher(batch, minTimestampMs, keepsTimestamps, stored);
+                    matcher = new BatchMatcher(batch, minTimestampMs, timestampEvidence, stored);
                 }
                 if (answerEvidence.addBatch(stored)) {
                     matcher.markDeletedBatchesAnswered(Math.min(stored.baseOffset(), log.getLogStartOffset()));

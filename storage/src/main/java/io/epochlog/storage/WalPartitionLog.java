@@ -108,7 +108,7 @@ final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void matchBatch(
-            ByteBuffer batch, int requestTimeoutMs, boolean keepsTimestamps, Consumer<BatchMatch> callback) {
+            ByteBuffer batch, int requestTimeoutMs, TimestampEvidence timestampEvidence, Consumer<BatchMatch> callback) {
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
         } else {
@@ -118,7 +118,7 @@ final class WalPartitionLog implements PartitionLog {
                             this::readFiles,
                             log.getStoredLog().findProducerLoss(context.loop()),
                             requestTimeoutMs,
-                            keepsTimestamps,
+                            timestampEvidence,
                             batch,
                             callback)
                     .continueSearch();

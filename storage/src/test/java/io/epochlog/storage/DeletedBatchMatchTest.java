@@ -363,7 +363,7 @@ class DeletedBatchMatchTest {
     }
 
     private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
-        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, false, callback));
+        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, callback));
     }
 
     private static ByteBuffer createBatch(long producerId, int producerEpoch, long timestampMs, String value) {

@@ -32,7 +32,7 @@ class SegmentDropMatchTest {
         List<BatchMatch> matches = new ArrayList<>();
 
         fixture.disk.getAccessCounts().resetCounts();
-        fixture.getLog().matchBatch(batch, 0, false, matches::add);
+        fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, matches::add);
         fixture.waitUntil(() -> fixture.disk.getAccessCounts().getReadCount() >= 20);
         fixture.node.stallLoops("segment-reader-", 500);
         fixture.getLog().advanceLogStart(45);
@@ -93,7 +93,7 @@ class SegmentDropMatchTest {
     }
 
     private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
-        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, false, callback));
+        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, callback));
     }
 
     private static ByteBuffer createBatch(int producerEpoch, int sequence, long timestampMs, String value) {

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.produce;
 
+import io.epochlog.storage.TimestampEvidence;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.ProduceRequestReader;
@@ -153,6 +154,7 @@ final class ProduceOperation implements ResponseFrame {
         private int firstSequence;
         private long connectionId;
         private RetryTimestamps.@Nullable ReceivedBatch trackedBatch;
+        private boolean concurrent;
 
         void resetResult(TopicKey key, int index) {
             topicKey = key;
@@ -160,6 +162,8 @@ final class ProduceOperation implements ResponseFrame {
             // Some clients read an error with offset 0 as a success.
             baseOffset = -1;
             logStartOffset = -1;
+            trackedBatch = null;
+            concurrent = false;
         }
 
         void submitBatch(TopicCache.@Nullable Entry entry, ByteBuffer batch, @Nullable ApiError validationError) {
@@ -204,20 +208,21 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         private void trackBatch(Topic targetTopic, ByteBuffer batch) {
-            trackedBatch = null;
-            if (producerEpoch == 0 && RetryTimestamps.isTracked(getExchange())) {
+            RetryTimestamps timestamps = getExchange().getSession().getRetryTimestamps();
+            if (producerEpoch == 0 && timestamps.isTracked(getExchange().getVersion())) {
                 trackedBatch = new RetryTimestamps.ReceivedBatch(
                         new PartitionId(targetTopic.id(), partitionIndex),
                         producerId,
                         firstSequence,
                         BatchHeader.getChecksum(batch.slice()));
-                getExchange().getSession().getRetryTimestamps().addBatch(trackedBatch);
+                concurrent = timestamps.hasConcurrentBatch(trackedBatch);
+                timestamps.addBatch(trackedBatch);
             }
         }
 
         @Override
-        public boolean keepsTimestamps() {
-            return getExchange().getSession().getRetryTimestamps().keepsTimestamps(trackedBatch);
+        public TimestampEvidence getTimestampEvidence() {
+            return getExchange().getSession().getRetryTimestamps().getEvidence(concurrent);
         }
 
         @Override
@@ -228,6 +233,9 @@ final class ProduceOperation implements ResponseFrame {
         @Override
         public void handleResult(AppendResult.Status leaderStatus, long resultOffset, boolean sequenceReused) {
             AppendResult.Status status = applyRetryOrder(Objects.requireNonNull(topic), leaderStatus);
+            if (trackedBatch != null) {
+                getExchange().getSession().getRetryTimestamps().removeBatch(trackedBatch);
+            }
             if (sequenceReused) {
                 logSequenceReuse(Objects.requireNonNull(topic).name());
             }
@@ -267,9 +275,6 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         private void handleFailure(AppendResult.Status status, Topic appendedTopic) {
-            if (trackedBatch != null) {
-                getExchange().getSession().getRetryTimestamps().removeFailedBatch(trackedBatch);
-            }
             ApiError error = Objects.requireNonNull(ProduceErrors.convertStatus(status));
             String limitViolation =
                     ProduceErrors.describeLimitViolation(status, appendedTopic, sizeBytes, maxTimestampMs);

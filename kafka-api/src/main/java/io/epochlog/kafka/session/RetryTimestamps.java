@@ -1,5 +1,7 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.storage.TimestampEvidence;
+import java.util.regex.Pattern;
 import io.epochlog.metadata.PartitionId;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,35 +16,36 @@ public final class RetryTimestamps {
     /** These clients reuse sequences, and keep the timestamps of every retry. */
     private static final Set<String> SOFTWARE_NAMES = Set.of("kafka-python", "platformatic-kafka");
 
-    /** kafka-python states its software name only on its first connection. */
-    private static final String CLIENT_ID_PREFIX = "kafka-python";
+    /** kafka-python states its software name only on its first connection. This is its default client ID. */
+    private static final Pattern CLIENT_ID = Pattern.compile("kafka-python-producer-\\d+");
 
-    /** KafkaJS, which ends at version 7, retries on the same connection after a timeout or an error of another partition. */
+    /** KafkaJS, which ends at version 7, retries on the same connection after a timeout. */
     private static final int MIN_TRACKED_PRODUCE_VERSION = 9;
 
     private static final int MAX_BATCH_COUNT = 64;
 
-    /** The latest batches that have not failed, oldest first. */
+    /** The latest batches without a result, oldest first. */
     private final Deque<ReceivedBatch> batches = new ArrayDeque<>(0);
 
     private boolean knownSoftware;
+    private boolean knownClientId;
+    private boolean apiVersionsReceived;
 
     /** A batch of producer epoch 0. */
     public record ReceivedBatch(PartitionId partitionId, long producerId, int firstSequence, int checksum) {}
 
     void setSoftwareName(String name) {
+        apiVersionsReceived = true;
         knownSoftware |= SOFTWARE_NAMES.contains(name);
     }
 
     void setClientId(@Nullable String clientId) {
-        knownSoftware |= clientId != null && clientId.startsWith(CLIENT_ID_PREFIX);
+        knownClientId = clientId != null && CLIENT_ID.matcher(clientId).matches();
     }
 
-    /** Returns whether the batches of {@code exchange} can be evidence. Java and librdkafka never reuse a sequence. */
-    public static boolean isTracked(Exchange exchange) {
-        return exchange.getVersion() >= MIN_TRACKED_PRODUCE_VERSION
-                && !exchange.getSession().isJavaClient()
-                && !exchange.getSession().isLibrdkafkaClient();
+    /** Returns whether batches can be evidence. Like kafka-python, platformatic-kafka sends no ApiVersions on later connections. */
+    public boolean isTracked(short produceVersion) {
+        return produceVersion >= MIN_TRACKED_PRODUCE_VERSION && !apiVersionsReceived;
     }
 
     public void addBatch(ReceivedBatch batch) {
@@ -52,19 +55,24 @@ public final class RetryTimestamps {
         batches.addLast(batch);
     }
 
-    public void removeFailedBatch(ReceivedBatch batch) {
-        batches.removeIf(batch::equals);
+    public void removeBatch(ReceivedBatch batch) {
+        batches.removeFirstOccurrence(batch);
     }
 
-    /** Returns whether a stored record with other timestamps cannot be the original of {@code batch}, which is null if untracked. */
-    public boolean keepsTimestamps(@Nullable ReceivedBatch batch) {
-        // Without an error, no client retries on the same connection. Another batch under one sequence is then a reuse.
-        return knownSoftware
-                || (batch != null
-                        && batches.stream()
-                                .anyMatch(other -> other.checksum() != batch.checksum()
-                                        && other.firstSequence() == batch.firstSequence()
-                                        && other.producerId() == batch.producerId()
-                                        && other.partitionId().equals(batch.partitionId())));
+    /** Returns whether a batch with other bytes is in progress under the same sequence. */
+    public boolean hasConcurrentBatch(ReceivedBatch batch) {
+        return batches.stream()
+                .anyMatch(other -> other.firstSequence() == batch.firstSequence()
+                        && other.checksum() != batch.checksum()
+                        && other.producerId() == batch.producerId()
+                        && other.partitionId().equals(batch.partitionId()));
+    }
+
+    /** {@code concurrent} is the result of {@link #hasConcurrentBatch} at the batch's arrival. */
+    public TimestampEvidence getEvidence(boolean concurrent) {
+        if (knownSoftware) {
+            return TimestampEvidence.DECLARED;
+        }
+        return knownClientId || concurrent ? TimestampEvidence.PRESUMED : TimestampEvidence.NONE;
     }
 }

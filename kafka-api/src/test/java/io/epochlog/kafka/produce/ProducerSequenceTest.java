@@ -1,5 +1,7 @@
 package io.epochlog.kafka.produce;
 
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.Requests;
@@ -131,19 +133,22 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
     }
 
     /** The client {@code @platformatic/kafka} gives concurrent batches one sequence. */
-    @ParameterizedTest(name = "firstAnswered={0}")
-    @ValueSource(booleans = {false, true})
-    void appendsEqualRecordsUnderReusedSequence(boolean firstAnswered) {
+    @Test
+    void failsEqualRecordsThatAreInFlightUnderOneSequence() {
         sendBatch(0, 0, "a");
-        cluster.simulation.runForMs(firstAnswered ? 1_000 : 0);
         timestampMs++;
         sendBatch(0, 0, "a");
         assertThat(receiveResult()).isEqualTo("0");
-        assertThat(receiveResult()).isEqualTo(RETRY);
-        assertResults(0, 0, "a", "1", "1");
-        timestampMs--;
-        assertResult(0, 0, "a", "0");
-        assertThat(readValues()).isEqualTo("aa");
+        assertThat(receiveResult()).isEqualTo(FAIL);
+        assertResult(0, 1, "a", "1");
+    }
+
+    @Test
+    void acknowledgesKafkaJsRetryWhileItsOriginalIsInFlight() {
+        sendKafkaJsBatch(0, "a");
+        timestampMs++;
+        sendKafkaJsBatch(0, "a");
+        assertThat(List.of(receiveResult(), receiveResult())).containsExactly("0", "0");
     }
 
     @ParameterizedTest(name = "softwareName={0} deleted={1}")
@@ -176,6 +181,28 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         reconnectClient();
         timestampMs++;
         assertResults(0, 0, "a", "0", "0");
+    }
+
+    /** After an error of any partition, kafka-ts 1.4 rebuilds the whole request with new timestamps. */
+    @Test
+    void acknowledgesRetryWithNewTimestampsAfterAnErrorOfAnotherPartition() {
+        ProduceRequestData request = Requests.createProduce(topic, 0, createBatch(0, 0, "a"));
+        ProduceRequestData.TopicProduceData topicData = request.topicData().iterator().next();
+        ProduceRequestData.PartitionProduceData partition = topicData.partitionData().getFirst();
+        topicData.setPartitionData(List.of(partition, partition.duplicate().setIndex(1)));
+        client.sendRequest(request);
+        client.receiveResponse(ProduceResponseData.class);
+        timestampMs++;
+        assertResult(0, 0, "a", "0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kafka-ts", "kafka-python-bridge"})
+    void acknowledgesRetryWithNewTimestampsOfOtherSoftware(String softwareName) {
+        reconnectAsSoftware(softwareName);
+        assertResult(0, 0, "a", "0");
+        timestampMs++;
+        assertResult(0, 0, "a", "0");
     }
 
     /** After a timeout, KafkaJS sends exactly these requests both as a retry and for a new, equal record. */
@@ -269,11 +296,9 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
 
     @Test
     void acknowledgesKafkaJsRetryWithNewTimestamps() {
-        for (int attempt = 0; attempt < 2; attempt++) {
-            sendKafkaJsBatch(0, "ab");
-            assertThat(receiveResult()).isEqualTo("0");
-            timestampMs += 300;
-        }
+        assertResult(0, 0, "ab", "0");
+        timestampMs += 300;
+        assertResult(0, 0, "ab", "0");
     }
 
     @Test

@@ -125,8 +125,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     @ValueSource(booleans = {false, true})
     void appendsRemainderOfRetryWithNewTimestamps(boolean deleted) {
         raiseFeatureVersion(FeatureVersion.V3);
-        sendKafkaJsBatch(0, "ab");
-        assertThat(receiveResult()).isEqualTo("0");
+        assertResult(0, 0, "ab", "0");
         appendOtherRecords(1);
         if (deleted) {
             deleteAllRecords();
@@ -134,8 +133,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         timestampMs++;
         assertResults(0, 0, "abc", RETRY, "-1");
         timestampMs++;
-        sendKafkaJsBatch(0, "abc");
-        assertThat(receiveResult()).isEqualTo("-1");
+        assertResult(0, 0, "abc", "-1");
         assertThat(readValues()).isEqualTo(deleted ? "c" : "abc");
     }
 
@@ -241,10 +239,8 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         deleteAllRecords();
         deleteAllRecords();
         timestampMs++;
-        reconnectClient();
         assertResult(0, 6, "ab", "6");
         assertResult(0, 14, "ab", "14");
-        reconnectClient();
         assertResult(0, 14, "ax", FAIL);
         assertResult(0, 14, "a", FAIL);
         assertResult(0, 15, "b", FAIL);
