@@ -19,4 +19,5 @@ Further seeds showed four more needless failures near damage or deletion. All ar
 
 **Test.** `DeletedBatchMatchTest.intactBatchOfADamagedChunkGetsItsDigest`.
 
-**Cost.** A damaged chunk is read again for each digest.
+**Cost.** A damaged chunk is read again for each digest. That first had no bound, and a tester (a model) stalled a checkpoint with 32 MiB of
+damage. A salvage now counts as 256 reads, so 32 end the digests of a drop (`salvagesForDigestsAreBounded`).

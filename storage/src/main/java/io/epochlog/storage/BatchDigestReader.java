@@ -18,6 +18,9 @@ final class BatchDigestReader {
     private static final long MAX_DECODED_BYTES = 256 << 20;
     private static final int MAX_READ_COUNT = 8_192;
 
+    /** A salvage reads its chunk block by block and searches it for a flipped bit, within a checkpoint. */
+    private static final int READS_PER_SALVAGE = 256;
+
     /** One read serves all small batches that follow each other. */
     private static final int READ_BYTES = 32 << 10;
 
@@ -84,6 +87,7 @@ final class BatchDigestReader {
         } catch (DamagedDataException e) {
             // Damage to an expired batch must not stop retention.
             LOG.debug("Salvaging offset={} of partition={} for its digest: {}", offset, partitionId, e.getMessage());
+            readCount += READS_PER_SALVAGE;
             addSalvagedDigest(entry, offset);
         }
     }

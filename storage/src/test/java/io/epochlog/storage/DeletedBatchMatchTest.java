@@ -245,6 +245,29 @@ class DeletedBatchMatchTest {
     }
 
     @Test
+    void salvagesForDigestsAreBounded() throws IOException {
+        ReplicatedStores stores = new ReplicatedStores(1, 1, StorageSettings.DEFAULTS);
+        StoreFixture fixture = stores.getStore(0);
+        fixture.getLog().startEpoch(0);
+        for (int offset = 0; offset < 1_000; offset++) {
+            ByteBuffer batch = createBatch(offset, 0, TIMESTAMP_MS, "a");
+            BatchHeader.assignPosition(batch, 0, offset, 0);
+            fixture.getLog().append(batch, TestBatches.APPEND_TIME_MS);
+        }
+        fixture.getLog().advanceHighWatermark(1_000);
+        fixture.evictCache();
+        String path = fixture.listFiles(".segment").getFirst();
+        fixture.disk.replaceFile(path, ByteBuffer.allocate((int) fixture.disk.getFileSize(path)));
+        fixture.getLog().advanceLogStart(1_000);
+        fixture.disk.getAccessCounts().resetCounts();
+
+        fixture.forceCheckpoint();
+
+        assertThat(fixture.listFiles(".segment")).isEmpty();
+        assertThat(fixture.disk.getAccessCounts().getReadCount()).isLessThan(1_000);
+    }
+
+    @Test
     void largeBatchThatIsDeletedBeforeItsCheckpointGetsItsDigest() {
         StoreFixture fixture = new ReplicatedStores(1, 1, StorageSettings.DEFAULTS).getStore(0);
         String value = "a".repeat(40_000);
