@@ -12,7 +12,7 @@
 | sarama | before 1.62.0, above epoch 0 | new if it rebuilds the batch | no | up to 11 |
 
 **Fix.** `RetryTimestamps` collects the evidence in `docs/producers.md`. If the client has named its library, `BatchMatcher` compares timestamps.
-That also ends its refusals of a partly equal batch, and of a newer one under a deleted batch without a digest. Weaker evidence fails the batch.
+That also ends its refusals of a partly equal batch, and of a newer one under a deleted batch without a digest. kafka-python's default client ID only fails the batch.
 
 | Rejected evidence | Why |
 |---|---|
@@ -23,7 +23,10 @@ That also ends its refusals of a partly equal batch, and of a newer one under a 
 
 **Regression.** The first version also appended on the weaker evidence: a client ID that began with `kafka-python`, or an earlier batch
 without an error under the same sequence on the connection, from Produce version 9. A tester (a model) duplicated retries of KafkaJS under such
-an ID, and of kafka-ts 1.4, which rebuilds a whole request after one partition's error.
+an ID, and of kafka-ts 1.4, which rebuilds a whole request after one partition's error. That version stored all of 20 concurrent equal
+records of @platformatic/kafka; now 18 are lost again, unless it produces on the connection that named it. Failing a batch whose twin is in flight
+was built, and did not help: that client numbers concurrent batches alike, but sends each after the previous answer. Those requests equal the
+retry of an unnamed client that has timed out.
 
 **No fix is possible** for the rest. In one execution, KafkaJS sends record r under sequence s, times out, and retries it with a new
 timestamp. In the other it has no retries left, the application sends an equal record, and the client gives it sequence s and the same new
@@ -31,7 +34,8 @@ timestamp. The broker receives the same bytes on the same connection at the same
 the second. With equal timestamps, the new batch of any client is byte for byte its retry. An unnamed kafka-python on a new connection
 sends what an unnamed sarama sends as a retry. Failing all these batches would fail every KafkaJS retry after a lost response.
 
-**Tests.** `ProducerSequenceTest.failsEqualRecordsThatAreInFlightUnderOneSequence` and `appendsEqualRecordsWithOtherTimestampsOfClientThatKeepsThem`.
+**Tests.** `DeletedBatchMatchTest.onlyOtherTimestampsConflictIfTheClientPresumablyKeepsThem` and
+`ProducerSequenceTest.appendsEqualRecordsWithOtherTimestampsOfClientThatKeepsThem`.
 `appendsEqualRecordsUnderSequenceThatKafkaJsReuses` is the expected failure.
 
 **Cost.** One small allocation per batch on connections without ApiVersions from Produce version 9. After a failed batch, kafka-python's equal

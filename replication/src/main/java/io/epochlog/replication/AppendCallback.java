@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.storage.TimestampEvidence;
+
 /** Receives the components of an {@link AppendResult}, so that a caller that reuses its callback causes no allocation. */
 public interface AppendCallback {
     void handleResult(AppendResult.Status status, long baseOffset, boolean sequenceReused);

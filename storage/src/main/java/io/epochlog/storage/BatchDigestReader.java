@@ -43,7 +43,8 @@ final class BatchDigestReader {
             Map<Long, ProducerEntry> entriesByOffset = new TreeMap<>();
             for (ProducerEntry entry : entries) {
                 List<ProducerBatch> batches = entry.listBatches().reversed();
-                if (age < batches.size() && batches.get(age).baseOffset() >= log.start().offset()) {
+                if (age < batches.size()
+                        && batches.get(age).baseOffset() >= log.start().offset()) {
                     entriesByOffset.put(batches.get(age).baseOffset(), entry);
                 }
             }
@@ -97,7 +98,8 @@ final class BatchDigestReader {
                 .filter(batch -> batch.baseOffset() == offset)
                 .findFirst()
                 .orElseThrow();
-        ByteBuffer salvaged = SegmentSalvage.findProducerBatch(reader, partitionId, log, entry.getProducerId(), listed, _ -> false);
+        ByteBuffer salvaged =
+                SegmentSalvage.findProducerBatch(reader, partitionId, log, entry.getProducerId(), listed, _ -> false);
         if (salvaged != null) {
             setDigest(entry, salvaged);
         }

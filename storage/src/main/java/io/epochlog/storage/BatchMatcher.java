@@ -262,7 +262,8 @@ final class BatchMatcher {
     private void compareInSameEpoch(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
         int indexShift = stored.getIndex(received.firstSequence());
         RecordComparison comparison = compareRecords(storedBatch, indexShift);
-        BitSet possibleRetries = timestampEvidence == TimestampEvidence.DECLARED ? comparison.identical() : comparison.sameContent();
+        BitSet possibleRetries =
+                timestampEvidence == TimestampEvidence.DECLARED ? comparison.identical() : comparison.sameContent();
         BitSet matches = received.epoch() == 0 ? possibleRetries : comparison.identical();
         sequenceReused |= possibleRetries.cardinality() < stored.countSharedSequences(received);
         if (!matches.equals(possibleRetries)) {

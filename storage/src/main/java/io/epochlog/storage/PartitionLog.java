@@ -66,7 +66,8 @@ public interface PartitionLog {
      * Compares a validated batch, which fills a heap buffer, with its producer's records in the whole log, committed or
      * not. Until the callback runs, the caller neither changes the buffer nor appends a batch of that producer.
      */
-    void matchBatch(ByteBuffer batch, int requestTimeoutMs, TimestampEvidence timestampEvidence, Consumer<BatchMatch> callback);
+    void matchBatch(
+            ByteBuffer batch, int requestTimeoutMs, TimestampEvidence timestampEvidence, Consumer<BatchMatch> callback);
 
     /**
      * Copies whole, validated batches to the log end, and updates the producer state. Their base offsets continue the

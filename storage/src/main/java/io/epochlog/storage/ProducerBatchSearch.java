@@ -267,7 +267,13 @@ final class ProducerBatchSearch {
                             throw e;
                         }
                         // No repair restores an expired batch.
-                        ByteBuffer salvaged = SegmentSalvage.findProducerBatch(reader, partitionId, storedLog, producerId, stored, corrected -> BatchHeader.hasSameContent(corrected, batch));
+                        ByteBuffer salvaged = SegmentSalvage.findProducerBatch(
+                                reader,
+                                partitionId,
+                                storedLog,
+                                producerId,
+                                stored,
+                                corrected -> BatchHeader.hasSameContent(corrected, batch));
                         if (salvaged != null) {
                             target.addRecords(salvaged);
                         } else {

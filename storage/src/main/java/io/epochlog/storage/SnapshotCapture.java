@@ -1,12 +1,12 @@
 package io.epochlog.storage;
 
-import java.util.function.ToLongFunction;
 import io.epochlog.metadata.PartitionId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.epochlog.storage;
 
-import java.util.ArrayList;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.segment.IndexPage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

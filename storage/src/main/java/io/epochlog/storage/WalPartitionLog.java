@@ -108,7 +108,10 @@ final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void matchBatch(
-            ByteBuffer batch, int requestTimeoutMs, TimestampEvidence timestampEvidence, Consumer<BatchMatch> callback) {
+            ByteBuffer batch,
+            int requestTimeoutMs,
+            TimestampEvidence timestampEvidence,
+            Consumer<BatchMatch> callback) {
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
         } else {

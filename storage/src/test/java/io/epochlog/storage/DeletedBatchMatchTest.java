@@ -1,13 +1,14 @@
 package io.epochlog.storage;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -209,7 +210,8 @@ class DeletedBatchMatchTest {
         commitBatch(createBatch(2, 0, TIMESTAMP_MS, "c"));
         replicas.evictCaches();
         first.getLog().advanceLogStart(2);
-        first.disk.flipBit(first.listFiles(".segment").getFirst(), 8L * (SegmentChunks.HEADER_BYTES + BatchHeader.SIZE_BYTES));
+        first.disk.flipBit(
+                first.listFiles(".segment").getFirst(), 8L * (SegmentChunks.HEADER_BYTES + BatchHeader.SIZE_BYTES));
 
         assertThat(matchBatch(first, createBatch(1, 0, TIMESTAMP_MS, "b"))).isEqualTo(new BatchMatch.Stored(1, 2));
         assertThat(matchBatch(first, createBatch(0, 0, TIMESTAMP_MS, "a"))).isEqualTo(new BatchMatch.Stored(0, 1));
@@ -222,7 +224,9 @@ class DeletedBatchMatchTest {
         }
         replicas.evictCaches();
         replicas.unreachableIndexes.addAll(List.of(1, 2));
-        String path = first.listFiles(".segment").stream().min(Comparator.comparingInt(String::length)).orElseThrow();
+        String path = first.listFiles(".segment").stream()
+                .min(Comparator.comparingInt(String::length))
+                .orElseThrow();
         first.getLog().advanceLogStart(PRODUCER_COUNT + 1);
         first.awaitDurable();
         first.disk.deleteTree(path);
@@ -239,7 +243,8 @@ class DeletedBatchMatchTest {
         replicas.evictCaches();
         first.getLog().advanceLogStart(1);
 
-        assertThat(first.<LogSnapshot>awaitResult(first.getLog()::createSnapshot).droppedTimestamps())
+        assertThat(first.<LogSnapshot>awaitResult(first.getLog()::createSnapshot)
+                        .droppedTimestamps())
                 .extracting(DroppedTimestamps::maxMs)
                 .isEqualTo(TIMESTAMP_MS);
     }
@@ -265,6 +270,19 @@ class DeletedBatchMatchTest {
 
         assertThat(fixture.listFiles(".segment")).isEmpty();
         assertThat(fixture.disk.getAccessCounts().getReadCount()).isLessThan(1_000);
+    }
+
+    @ParameterizedTest(name = "deleted={0}")
+    @ValueSource(booleans = {false, true})
+    void onlyOtherTimestampsConflictIfTheClientPresumablyKeepsThem(boolean deleted) {
+        if (deleted) {
+            deleteRecords();
+        }
+        LongFunction<BatchMatch> matches = timestampMs -> first.awaitResult(callback -> first.getLog()
+                .matchBatch(createBatch(0, 0, timestampMs, "a"), 0, TimestampEvidence.PRESUMED, callback));
+
+        assertThat(matches.apply(TIMESTAMP_MS)).isEqualTo(new BatchMatch.Stored(0, 1));
+        assertThat(matches.apply(TIMESTAMP_MS + 1)).isEqualTo(new BatchMatch.Conflict(true));
     }
 
     @Test
@@ -322,7 +340,8 @@ class DeletedBatchMatchTest {
         stores.evictCaches();
         fixture.store.raiseFeatureVersion(FeatureVersion.V3);
 
-        assertThat(matchBatch(fixture, createBatch(0, 1, TestBatches.APPEND_TIME_MS + 15_000, "b"))).isEqualTo(ABSENT);
+        assertThat(matchBatch(fixture, createBatch(0, 1, TestBatches.APPEND_TIME_MS + 15_000, "b")))
+                .isEqualTo(ABSENT);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.epochlog.kafka.produce;
 
-import io.epochlog.storage.TimestampEvidence;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.ProduceRequestReader;
@@ -12,7 +11,6 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.ResponseFrame;
-import io.epochlog.kafka.session.RetryTimestamps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendCallback;
@@ -20,6 +18,7 @@ import io.epochlog.replication.AppendResult;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.TimestampEvidence;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,8 +152,6 @@ final class ProduceOperation implements ResponseFrame {
         private short producerEpoch;
         private int firstSequence;
         private long connectionId;
-        private RetryTimestamps.@Nullable ReceivedBatch trackedBatch;
-        private boolean concurrent;
 
         void resetResult(TopicKey key, int index) {
             topicKey = key;
@@ -162,8 +159,6 @@ final class ProduceOperation implements ResponseFrame {
             // Some clients read an error with offset 0 as a success.
             baseOffset = -1;
             logStartOffset = -1;
-            trackedBatch = null;
-            concurrent = false;
         }
 
         void submitBatch(TopicCache.@Nullable Entry entry, ByteBuffer batch, @Nullable ApiError validationError) {
@@ -203,26 +198,12 @@ final class ProduceOperation implements ResponseFrame {
             topic = entry.topic();
             leader = servingLeader;
             openPartCount++;
-            trackBatch(entry.topic(), batch);
             servingLeader.appendInPlace(batch, connectionId, this);
-        }
-
-        private void trackBatch(Topic targetTopic, ByteBuffer batch) {
-            RetryTimestamps timestamps = getExchange().getSession().getRetryTimestamps();
-            if (producerEpoch == 0 && timestamps.isTracked(getExchange().getVersion())) {
-                trackedBatch = new RetryTimestamps.ReceivedBatch(
-                        new PartitionId(targetTopic.id(), partitionIndex),
-                        producerId,
-                        firstSequence,
-                        BatchHeader.getChecksum(batch.slice()));
-                concurrent = timestamps.hasConcurrentBatch(trackedBatch);
-                timestamps.addBatch(trackedBatch);
-            }
         }
 
         @Override
         public TimestampEvidence getTimestampEvidence() {
-            return getExchange().getSession().getRetryTimestamps().getEvidence(concurrent);
+            return getExchange().getSession().getRetryTimestamps().getEvidence();
         }
 
         @Override
@@ -233,9 +214,6 @@ final class ProduceOperation implements ResponseFrame {
         @Override
         public void handleResult(AppendResult.Status leaderStatus, long resultOffset, boolean sequenceReused) {
             AppendResult.Status status = applyRetryOrder(Objects.requireNonNull(topic), leaderStatus);
-            if (trackedBatch != null) {
-                getExchange().getSession().getRetryTimestamps().removeBatch(trackedBatch);
-            }
             if (sequenceReused) {
                 logSequenceReuse(Objects.requireNonNull(topic).name());
             }

@@ -1,7 +1,5 @@
 package io.epochlog.kafka.produce;
 
-import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.Requests;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -132,17 +132,6 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         assertThat(readValues()).isEqualTo("abcde");
     }
 
-    /** The client {@code @platformatic/kafka} gives concurrent batches one sequence. */
-    @Test
-    void failsEqualRecordsThatAreInFlightUnderOneSequence() {
-        sendBatch(0, 0, "a");
-        timestampMs++;
-        sendBatch(0, 0, "a");
-        assertThat(receiveResult()).isEqualTo("0");
-        assertThat(receiveResult()).isEqualTo(FAIL);
-        assertResult(0, 1, "a", "1");
-    }
-
     @Test
     void acknowledgesKafkaJsRetryWhileItsOriginalIsInFlight() {
         sendKafkaJsBatch(0, "a");
@@ -187,8 +176,10 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
     @Test
     void acknowledgesRetryWithNewTimestampsAfterAnErrorOfAnotherPartition() {
         ProduceRequestData request = Requests.createProduce(topic, 0, createBatch(0, 0, "a"));
-        ProduceRequestData.TopicProduceData topicData = request.topicData().iterator().next();
-        ProduceRequestData.PartitionProduceData partition = topicData.partitionData().getFirst();
+        ProduceRequestData.TopicProduceData topicData =
+                request.topicData().iterator().next();
+        ProduceRequestData.PartitionProduceData partition =
+                topicData.partitionData().getFirst();
         topicData.setPartitionData(List.of(partition, partition.duplicate().setIndex(1)));
         client.sendRequest(request);
         client.receiveResponse(ProduceResponseData.class);

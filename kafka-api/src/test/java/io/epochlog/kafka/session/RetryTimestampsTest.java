@@ -1,8 +1,8 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.storage.TimestampEvidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.storage.TimestampEvidence;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,6 +13,6 @@ final class RetryTimestampsTest {
     void recognizesOnlyTheDefaultClientId(String clientId, TimestampEvidence expected) {
         RetryTimestamps timestamps = new RetryTimestamps();
         timestamps.setClientId(clientId);
-        assertThat(timestamps.getEvidence(false)).isEqualTo(expected);
+        assertThat(timestamps.getEvidence()).isEqualTo(expected);
     }
 }

@@ -1,6 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.simulator.PromiseViolation;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
