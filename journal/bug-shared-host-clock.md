@@ -27,5 +27,7 @@ the batch waits for a later confirmed stamp, or for its [observed age](bug-reten
 
 **Cost.** Three clock readings for each append. If a log ends in provisional stamps, each new epoch restarts those batches' retention.
 
-**Attempts.** Rejected by reading: waiting for another host stops all writes of a two-host cluster after a restart with one host down.
+**Attempts.** The first version also kept overdue confirmed batches before a provisional one, as another tester (a model) showed. The search
+now passes up to 256 provisional stamps (`RetentionHazardsTest.provisionalStampDoesNotKeepEarlierRecords`).
+Rejected by reading: waiting for another host stops all writes of a two-host cluster after a restart with one host down.
 A reading from the controller needs a new message, and the controller can share the host.

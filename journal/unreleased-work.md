@@ -63,7 +63,7 @@ A seed reproduces only at its commit, so scenario tests are the evidence, unless
 |---|---|---|
 | 60f67e3 | 700002543 | [Fixed](bug-slow-mark-after-separate-incident.md); it passes there with that fix |
 | 60f67e3 | 700025283 | [Fixed](bug-lost-lineage.md) (D34) |
-| 60f67e3 | 700009419, 700049938 | [D25](bug-emptied-replica-as-evidence.md) and [D33](bug-emptied-followers.md) on their path are fixed. In both, a forced leader's only copy of some already deleted records was damaged, and it discarded them. A forced leader still may, so the report could recur. The fixes were not tried on these seeds |
+| 60f67e3 | 700009419, 700049938 | [D25](bug-emptied-replica-as-evidence.md) and [D33](bug-emptied-followers.md) on their path are fixed. In both, a forced leader's only copy of some already deleted records was damaged, and it discarded them. A forced leader still may, but the partition then stays offline until another election is forced (`DamageTest.forcedLeaderThatDiscardsDeletedRecordsIsReplacedOnlyByAnOperator`). The fixes were not tried on these seeds |
 | 86b035a, 7adf03d | 42003181, 42008082, 42016286, 42017760, 43001960, 43025609, 43033691, 43053809, 43055224 | Each has its row in the previous table |
 
 ## New seeds
@@ -89,3 +89,5 @@ Each campaign was stopped for newer code, so none ran its coverage check. These 
 | 900109048 | A recovery dropped a user that was acknowledged together with earlier barriers | [Fixed](bug-recovery-drops-concurrent-change.md). The fix changes the seed's schedule, so a scenario test shows it |
 | 900101149 | **The checker.** It dated a deletion by the last committed epoch, 3, although epoch 5 accepted it. The paused, deposed leader of epoch 4 then counted as a later leader | It exempts epochs that ended before the request (`RecordDeletionEpochTest`). Such a leader can serve the deleted records until it learns of its successor |
 | 900203275, 900137031, 900138783 | Two or three logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
+| 900001031 (0.3.0) | A broker that restarts at feature version 1 has no record of its losses, and flags every log until it rejoins. It was therefore no witness that the leader's damaged batch was uncommitted | Open; an operator can now [force the leader](bug-emptied-replica-as-evidence.md). `DamageTest` has an expected failure, which passes at version 2. A fix needs the controller's evidence in the registration's reply, and was not tried |
+| 900031216 (0.3.0) | A leader without its one member heard a follower with a full disk | [Fixed](bug-leader-that-cannot-commit.md); it passes on 0.3.0 with that fix |

@@ -105,6 +105,10 @@ final class InSyncSet {
         return count;
     }
 
+    int getRecordedCount() {
+        return state.isr().size();
+    }
+
     boolean isHandOverExpected() {
         return handOverExpected;
     }

@@ -254,12 +254,16 @@ final class Leader implements Role, PartitionLeader {
         minInSyncCount = config.getMinInSyncReplicas();
         getLog().setMaxTimestampAheadMs(config.getMaxTimestampAheadMs());
         leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit());
-        // A reassignment appends its replicas to the assignment, so the first three are never new.
+        // A reassignment appends its replicas to the assignment, so the first three are never new, also if the count is
+        // unknown.
         throttledBrokerIds = state.targetReplicas().isEmpty()
                 ? List.of()
                 : state.replicas()
                         .subList(
-                                PartitionState.MIN_REPLICA_COUNT,
+                                Math.clamp(
+                                        state.originalReplicaCount(),
+                                        PartitionState.MIN_REPLICA_COUNT,
+                                        state.replicas().size()),
                                 state.replicas().size());
         gaps = state.getGaps();
         if (state.minLogStartOffset() > minLogStartOffset) {
@@ -510,6 +514,11 @@ final class Leader implements Role, PartitionLeader {
             removeDeletedRecords();
         }
         isr.announceBounds();
+        if (isr.getRecordedCount() < minInSyncCount) {
+            // A shrink can take effect after the batches were admitted.
+            appends.failAll(
+                    AppendResult.Status.NOT_ENOUGH_REPLICAS, AppendResult.Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+        }
         appends.acknowledgeCommitted();
         notifyListeners(LeaderListener::handleCommit);
     }

@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -38,6 +40,9 @@ final class MedianClock {
     private final int localBrokerId;
     private final Supplier<MetadataImage> imageSource;
     private final Map<Integer, Sample> samplesByBrokerId = new HashMap<>();
+    /** The ascending minima of the median's upper bound since each monotonic time. */
+    private final NavigableMap<Long, Long> minOffsetsByTime = new TreeMap<>();
+
     /** The last contact with a peer that can confirm this host's clock. */
     private long lastPeerContactMs = Long.MIN_VALUE / 2;
 
@@ -100,6 +105,14 @@ final class MedianClock {
                 : OptionalLong.of(nowMs + median.lowerMs() - ROUNDING_ERROR_MS);
     }
 
+    /** Returns {@code expiryTimeMs} without the forward jumps of the median in the last {@code periodMs}, which aged no record. */
+    long subtractRecentJumpsMs(long expiryTimeMs, long periodMs) {
+        long nowMs = loop.getMonotonicMs();
+        Map.Entry<Long, Long> minimum = minOffsetsByTime.ceilingEntry(
+                nowMs - Math.min(periodMs, Long.MAX_VALUE / 2) - 2 * ReplicationSettings.TICK_INTERVAL_MS);
+        return minimum == null ? expiryTimeMs : Math.min(expiryTimeMs, nowMs + minimum.getValue());
+    }
+
     /** Returns the live brokers of other hosts if this broker has lately heard only its own host, and otherwise none. */
     List<BrokerIncarnation> listMissingClocks() {
         if (lastSameHostContactMs - lastPeerContactMs <= SAMPLE_EXPIRY_MS) {
@@ -147,6 +160,13 @@ final class MedianClock {
                 .add(sample.offset()));
         median = computeMedian(
                 offsetsByHost.values().stream().map(MedianClock::computeMedian).toList());
+        if (findExpiryTimeMs().isPresent()) {
+            long offsetMs = roundUpMs(median.upperMs()) - STAMP_RESOLUTION_MS;
+            while (!minOffsetsByTime.isEmpty() && minOffsetsByTime.lastEntry().getValue() >= offsetMs) {
+                minOffsetsByTime.pollLastEntry();
+            }
+            minOffsetsByTime.putIfAbsent(loop.getMonotonicMs(), offsetMs);
+        }
     }
 
     /** A peer on this host shares its clock. It confirms that clock only if the cluster has no other. */

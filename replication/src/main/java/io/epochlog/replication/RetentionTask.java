@@ -16,6 +16,8 @@ import java.util.OptionalLong;
  * metadata, with one request for all partitions, and only then deletes. Confined to the state thread.
  */
 final class RetentionTask {
+    private static final int MAX_SKIPPED_STAMP_COUNT = 256;
+
     private final ReplicationContext context;
     private final MetadataRefresher refresher;
     private final Map<Leader, ObservedAges> leaders = new LinkedHashMap<>();
@@ -76,9 +78,8 @@ final class RetentionTask {
 
     private long findOffsetDueByAge(Leader leader, long nowMs, long retentionMs) {
         PartitionLog log = leader.getLog();
-        long stampedOffset = MedianClock.isProvisional(log.findLastAppendTimeMs(nowMs - retentionMs))
-                ? 0
-                : log.findRetentionOffset(nowMs, retentionMs, -1);
+        long steadyMs = context.medianClock().subtractRecentJumpsMs(nowMs, retentionMs);
+        long stampedOffset = findConfirmedEndOffset(log, steadyMs - retentionMs);
         long observedOffset = Objects.requireNonNull(leaders.get(leader))
                 .updateDueOffset(
                         log.getHighWatermark(),
@@ -89,6 +90,19 @@ final class RetentionTask {
         // The log keeps its start while a follower copies the snapshot there.
         long maxOffset = log.findRetentionOffset(Long.MAX_VALUE, 0, -1);
         return Math.max(stampedOffset, Math.min(observedOffset, maxOffset));
+    }
+
+    /** Returns the end of the last batch with a confirmed stamp of at most {@code maxStampMs}, or 0 if none is found. */
+    private static long findConfirmedEndOffset(PartitionLog log, long maxStampMs) {
+        long limitMs = maxStampMs;
+        for (int skippedCount = 0; skippedCount <= MAX_SKIPPED_STAMP_COUNT && limitMs >= 0; skippedCount++) {
+            long stampMs = log.findLastAppendTimeMs(limitMs);
+            if (stampMs > limitMs || !MedianClock.isProvisional(stampMs)) {
+                return log.findRetentionOffset(limitMs, 0, -1);
+            }
+            limitMs = stampMs - 1;
+        }
+        return 0;
     }
 
     /** Returns {@code retention.bytes} plus the size of the log's gap batches, which hold no records, or -1 for no limit. */

@@ -275,11 +275,12 @@ final class Subscription {
     private void sendLargeBatch(SendQueue queue, int sizeBytes, long appendTimeMs, Consumer<ByteBuffer> copier) {
         LargeBatchSender sender = session.getLargeBatchSender();
         if (sender.isBusy()) {
-            // The batch is read again later, so that it holds no memory. The credit bounds how many wait.
-            queue.beginRead();
+            // The batch is read again later, so that it holds no memory.
             if (queue.isLive()) {
                 sender.awaitReservation(() -> session.getScheduler().awaitLiveCredit(() -> sendReservedBatch(queue)));
             } else {
+                // The credit bounds how many replicas catch up at once.
+                queue.beginRead();
                 sender.awaitCompletion(() -> {
                     queue.endRead();
                     completeSend();
@@ -297,10 +298,10 @@ final class Subscription {
         LargeBatchSender sender = session.getLargeBatchSender();
         long readOffset = Math.max(cursorOffset, log.getLogStartOffset());
         if (closed || readOffset >= log.getLogEndOffset() || isBlockedByFullDisk()) {
-            queue.endRead();
             sender.releaseReservation(this::completeSend);
             return;
         }
+        queue.beginRead();
         log.read(readOffset, log.getLogEndOffset(), 1, ReadPriority.REBUILD, result -> {
             queue.endRead();
             sender.releaseReservation(() -> sendReadResult(queue, result));

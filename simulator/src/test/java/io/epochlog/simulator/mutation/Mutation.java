@@ -53,7 +53,10 @@ enum Mutation {
             "replication.RetentionTask#confirmExpiries -> refreshMetadata", "confirmWithoutRequest")),
     R11_AGE_BY_OWN_CLOCK(
             "deleted the records below",
-            Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
+            Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2()),
+            Patch.replaceCall(
+                    "replication.MedianClock#subtractRecentJumpsMs -> ceilingEntry",
+                    (code, _) -> code.pop2().aconst_null())),
     R16_RESTORED_CONTROLLERS_ACT(
             Patch.overrideResult("controller.protocol.MetadataReport#refusesImage -> equals", false),
             Patch.replaceCall(
@@ -102,7 +105,8 @@ enum Mutation {
             "hands over",
             Patch.replaceCall(
                     "replication.InSyncSet#isCutOff -> size",
-                    (code, _) -> code.pop().iconst_0())),
+                    (code, _) -> code.pop().iconst_0()),
+            Patch.replaceCall("replication.InSyncSet#isCutOff -> or", (code, _) -> code.pop())),
     ARRIVING_BYTES_ARE_NO_PROGRESS(
             "a large batch commits",
             Patch.overrideResult("replication.Subscription#sendCachedRun -> isLarge", false),

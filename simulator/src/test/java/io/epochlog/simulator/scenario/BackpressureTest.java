@@ -12,8 +12,10 @@ import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower that limits the rate is told apart from one that has stopped. */
 final class BackpressureTest {
@@ -113,6 +115,38 @@ final class BackpressureTest {
         scenario.runForMs(1_300);
 
         assertThat(scenario.listIsr()).containsExactly(A, B);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void syncOverASecondKeepsTheIsrIfTheLeadersSyncWasAlmostAsSlow() {
+        scenario.getNode(A).stallLoops("wal", 1_200);
+        scenario.getNode(C).stallLoops("wal", 1_800);
+        scenario.sendRecords(A, 1);
+
+        scenario.runForMs(2_000);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(scenario.getHighWatermark(A)).isEqualTo(11);
+    }
+
+    @Test
+    void delayedShrinkBelowMinInSyncReplicasAcknowledgesNothing() {
+        scenario.controller.setTopicSettings(Map.of("min.insync.replicas", "3"));
+        scenario.runForMs(100);
+        scenario.controller.holdMetadata(A);
+        scenario.getNode(C).stallLoops("wal", 1_300);
+        scenario.sendRecords(A, 1);
+        scenario.runForMs(1_500);
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+        scenario.stopBroker(C);
+        KafkaTestClient client = scenario.sendRecords(A, 1);
+        scenario.awaitLog("1:[0,12)", A, B);
+        scenario.runForMs(20);
+
+        scenario.controller.releaseMetadata();
+
+        assertThat(client.receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS_AFTER_APPEND");
     }
 
     /** One record waits 1.2 s for C's credit, and then 0.8 s for C's sync. */

@@ -12,6 +12,8 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
@@ -27,6 +29,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios of R14 on a whole cluster. */
 final class DamageTest {
@@ -120,6 +123,37 @@ final class DamageTest {
 
         scenario.commitRecords(A, 1);
         assertThat(scenario.listQuarantinedRanges(A)).contains("[4,5)", "[5,6)");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void memberThatRestartedAtFeatureVersionOneShowsThatADamagedBatchIsUncommitted() {
+        boolean isHealthy = Scenario.runSetUp(() -> {
+            NodeSettings base = NodeSettings.FIXED_LEADERS;
+            scenario = new ClusterScenario(
+                    3,
+                    List.of(REPLICA_IDS),
+                    new NodeSettings(
+                            base.storage(),
+                            base.replication(),
+                            base.kafkaApi(),
+                            base.controller().withInitialFeatureVersion(FeatureVersion.V1),
+                            base.raft()),
+                    Map.of());
+            commitBatches(1);
+            scenario.runForMs(500);
+            scenario.partitionNode(A, List.of(B, C));
+            scenario.sendRecords(A, 1);
+            scenario.awaitLog("1:[0,2)", A);
+            checkpointAndRestart(REPLICA_IDS);
+            assertThat(scenario.callController(A, new ControllerRequest.FinalizeUpgrade()))
+                    .isInstanceOf(ControllerReply.Success.class);
+            checkpointAndRestart(REPLICA_IDS);
+            flipBit(A, Scenario.PARTITION_ID, 1);
+            scenario.simulation.getNetwork().unblockAllLinks();
+            return scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS);
+        });
+        assertThat(isHealthy).isTrue();
     }
 
     /** The followers empty their logs for the forced leader, which then finds its copy of deleted records damaged. */

@@ -116,6 +116,38 @@ final class PartialFailureTest {
     }
 
     @Test
+    void manyWaitingLargeBatchesDoNotStallOtherPartitions() {
+        int largeBatchCount = 16;
+        ClusterScenario scenario = createScenarioWithLinkRate(6_000_000, largeBatchCount + 1);
+        for (int index = 1; index <= largeBatchCount; index++) {
+            scenario.connectClient(A).sendProduce(index, createBatchOfSize(2_500_000));
+        }
+
+        for (int round = 0; round < 10; round++) {
+            scenario.runForMs(100);
+            long startMs = scenario.simulation.getNowMs();
+            scenario.commitRecords(A, 1);
+            assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(300);
+        }
+    }
+
+    @Test
+    void reassignmentDoesNotThrottleAnOriginalFourthReplica() {
+        ClusterScenario scenario = new ClusterScenario(5, List.of(List.of(A, B, C, D)));
+        scenario.getNode(D).kill();
+        scenario.waitUntil(() -> !scenario.listIsr().contains(D));
+        scenario.commitRecords(A, 2_000);
+        scenario.partitionNode(4, List.of(A));
+        scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, D, 4)));
+        scenario.waitUntil(() -> scenario.getState().replicas().size() == 5);
+
+        scenario.startBrokers(D);
+        scenario.waitUntil(() -> scenario.listIsr().contains(D));
+
+        assertThat(scenario.cluster.getCount("reassignment_sent_bytes_total")).isZero();
+    }
+
+    @Test
     void messageThatTakesLongerThanEveryTimeoutIsReplicated() {
         ClusterScenario scenario = createScenarioWithLinkRate(200_000);
         KafkaTestClient client = scenario.connectClient(A);
@@ -316,10 +348,14 @@ final class PartialFailureTest {
     }
 
     private static ClusterScenario createScenarioWithLinkRate(long bytesPerSecond) {
+        return createScenarioWithLinkRate(bytesPerSecond, 2);
+    }
+
+    private static ClusterScenario createScenarioWithLinkRate(long bytesPerSecond, int partitionCount) {
         NodeSettings base = NodeSettings.FIXED_LEADERS;
         ClusterScenario scenario = new ClusterScenario(
                 3,
-                Collections.nCopies(2, ASSIGNMENT),
+                Collections.nCopies(partitionCount, ASSIGNMENT),
                 new NodeSettings(
                         StorageSettings.DEFAULTS.withCacheBytes(64 << 20),
                         base.replication(),

@@ -251,6 +251,32 @@ final class PrunedEpochScenarioTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void unassignedReplicaOlderThanTheLineageQuarantinesWhatARecoveryElectionRemoved() throws IOException {
+        Scenario.runSetUp(() -> {
+            startWithShortLineage();
+            scenario.partitionNode(A, List.of(B, C));
+            scenario.sendRecords(A, 4);
+            scenario.awaitLog("1:[0,7)", A);
+            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+            scenario.simulation.getNetwork().unblockAllLinks();
+            scenario.startBrokers(B, C);
+            scenario.waitUntil(() -> scenario.getState().lastRecoveryEpoch() >= 0);
+            runEpochs(scenario.getLeaderId(), EPOCH_COUNT);
+            scenario.callController(
+                    B, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(B, C, Scenario.D)));
+            scenario.waitUntil(() -> !scenario.getState().replicas().contains(A));
+            scenario.runForMs(1_000);
+
+            scenario.startBrokers(A);
+            scenario.waitUntil(() -> scenario.findLog(A, Scenario.PARTITION_ID) == null);
+            return null;
+        });
+
+        assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,7)");
+    }
+
+    @Test
     void electedLeaderOlderThanTheLineageKeepsRecordsAboveItsHighWatermark() {
         startWithShortLineage();
         scenario.commitRecords(A, 2);

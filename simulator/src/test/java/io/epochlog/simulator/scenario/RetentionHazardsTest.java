@@ -104,6 +104,51 @@ final class RetentionHazardsTest {
         assertExpiryAfterRetention(A, B);
     }
 
+    @ParameterizedTest(name = "wrongAtAppend={0}")
+    @ValueSource(booleans = {false, true})
+    void jumpOfAllClocksDeletesNothingEarly(boolean wrongAtAppend) {
+        setRetention(A, RETENTION_MS);
+        shiftAllClocks(wrongAtAppend ? -DAY_MS : 0);
+        scenario.runForMs(1_000);
+        scenario.commitRecords(A, 10);
+        shiftAllClocks(DAY_MS);
+
+        assertExpiryAfterRetention(A, B, C);
+    }
+
+    @Test
+    void provisionalStampDoesNotKeepEarlierRecords() {
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(1_000);
+        scenario.getNode(A).shiftWallClock(1_000);
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(RETENTION_MS + 1_000);
+        Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID)).requestNextEpoch();
+        scenario.runForMs(500);
+
+        setRetention(A, RETENTION_MS);
+        scenario.runForMs(2_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    /** The brokers cannot tell this from an outage of one day. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void jumpOfAllClocksDuringARestartDeletesNothingEarly() {
+        List<Long> logStarts = Scenario.runSetUp(() -> {
+            setRetention(A, RETENTION_MS);
+            scenario.commitRecords(A, 10);
+            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+            List.of(A, B, C).forEach(scenario.checker.getDeletionChecker()::recordWrongClock);
+            shiftAllClocks(DAY_MS);
+            scenario.recoverBrokers(A, B, C);
+            scenario.runForMs(5_000);
+            return listLogStarts(A, B, C);
+        });
+        assertThat(logStarts).containsOnly(0L);
+    }
+
     @Test
     void rebuiltReplicaKeepsTheLeadersStamps() {
         for (int batchCount = 0; batchCount < 200; batchCount++) {
@@ -192,6 +237,10 @@ final class RetentionHazardsTest {
             return listLogStarts(A, B, C);
         });
         assertThat(logStarts).containsOnly(10L);
+    }
+
+    private void shiftAllClocks(long deltaMs) {
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).shiftWallClock(deltaMs));
     }
 
     private void commitWithLateStamp(long retentionMs) {

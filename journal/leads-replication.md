@@ -1,0 +1,65 @@
+# Leads, weakened checks and limits of replication
+
+Independent testers (models) left these leads on 0.2.0. A model checked each on 0.3.1. "Read" means that nothing new was run; a test
+named in such a row already existed.
+
+## Leads
+
+| Lead | Result | Method |
+|---|---|---|
+| Gap batches count for `retention.bytes` | Fixed earlier | Ran `RetentionHazardsTest.sizeLimitIgnoresGapBatches` |
+| A host whose clock is behind stamps too early | Showed; [fixed](bug-shared-host-clock.md) | Real processes, and `SharedHostRetentionTest` |
+| Old readings stamp too early after a suspension | Showed; [fixed](bug-shared-host-clock.md) | `SharedHostRetentionTest` |
+| `needsOlderBatches` ends the search at the cache's border | Gone: only a stored sequence 0 ends it, not a timestamp or a count | Read; `RetryEvidenceTest.failsRenumberedRecordsThatPrecedeOlderTimestamps` |
+| DeleteRecords or `retention.bytes` let a renumbered retry pass | Gone: `addDeletedRecords` compares no counts, whatever deleted the batch | Read; `failsRenumberedRestOfDeletedBatchUntilTimestampsAdvance` |
+| `[x, x, y]` retried as `[x, y, z]` | Gone: any shared record is a conflict | Read; `failsRenumberedRecordAtAnyIndex` |
+| A stored batch is acknowledged at offset -1 | Only if no timestamp was kept, which excludes librdkafka | Read; `failsStoredRecordsWithoutConsecutiveOffsets` |
+| A first retention limit during a network cut quarantines the follower's log | Gone: the follower refreshes its metadata for any unexplained snapshot | Read; ran the DeleteRecords variant in `PartialFailureTest` |
+| A truncated WAL file is adopted, or a missing one is created | [Fixed earlier](bug-wal-file-recreated-with-holes.md) | Read; `ExtentAdoptionTest` |
+| A replica of the offsets log is forced just after its snapshot | **Still so:** it has no commits, and groups reset. It needs `--accept-data-loss` with both other replicas down. A fix must install the snapshot and the copy atomically, and was not tried | Read |
+| A range whose segment and index are lost everywhere refuses producers | Still so, with a retriable error, until the range is deleted. Any other answer could duplicate | Read |
+| Two producer snapshots are lost, and the third replica is dead | Known producers wait until it returns or is unassigned, since it may hold the state | Read |
+| Delayed DeleteGroups, OffsetDelete, ACL, user and forced-election requests | `ChangeOrder` covers the last three; the README lists what remains | Read; [delayed requests](bug-delayed-admin-request.md) |
+| `mustDiscardSuffix` takes any lagging replica as a witness after a forced election | Only for the forced leader itself, and nothing is then elected without an operator | `DamageTest.forcedLeaderThatDiscardsDeletedRecordsIsReplacedOnlyByAnOperator` |
+| An unassigned replica with a pruned lineage | Showed; [open](bug-unassigned-tail-without-lineage.md) | `PrunedEpochScenarioTest` |
+| A forced leader quarantines its whole log | Only if it leaves the lineage below its own history, so that it holds no record of the lineage | Read |
+| Forced elections at both feature versions | See W7 | Read |
+| DescribeConfigs repeats resources | Gone: `mergeResources` | Read |
+| Colliding keys in other APIs, response bounds on the heap, evicted Produce requests, the order of disk reads | Refusals and stalls; see [key collisions](bug-key-collisions.md), [long names](bug-long-topic-name.md), [the livelock](bug-large-fetch-livelock.md) and [starvation](bug-cached-partition-starved.md) | Not checked again |
+| A consumer below 280 KB/s exceeds the transfer timeout; disk reads hold more than they reserve; one GetLineage per Fetch | Still so. None loses data or answers wrongly | Read |
+| A follower above 250 ms never joins | Showed; [fixed](bug-slow-follower-never-joins.md) | Real processes, and `SlowLinkTest` |
+| ISRs shrink on a link of 40 Mbit/s | Showed; [fixed](bug-saturated-link-shrinks-isr.md) | Real processes, and `SlowLinkTest` |
+| Seed 120058871 of the unreleased work | It exists only on that build. A related stall showed, and is [fixed](bug-waiting-large-batches-hold-credit.md) | Not run |
+| A lagging leader serves a deleted topic to a Fetch without an epoch | Possible for the 800 ms of its last confirmation | Read |
+
+## Weakened tests
+
+| ID | Check | Now |
+|---|---|---|
+| T5 | An inexact divergence passed after a recovery | Restored: every divergence must be exact |
+| T5 | `checkNoRecordIsMissed` was deleted | Restored. It was not subsumed: the check of each Fetch misses a record that becomes known later |
+| T6 | An operator deleted damaged, expired batches | Removed, at every feature version |
+| T6 | An operator emptied a disk that its node refused after a bit flip | Removed: that refusal fails the seed |
+| T6 | An operator repeats `cluster recover` | **Kept.** It acts only if the image lacks the recovered generation and the controllers ask for a recovery, or if a broker that was absent refuses it. The command writes one disk, so no product survives that disk's loss without a second run. Acknowledged records, users and producer IDs are still checked |
+| T6 | An operator names `--lost-brokers` | **Kept.** It acts only after a forced election, and names only a broker whose disk has really lost synced data. The controllers cannot prove that their log is current without that broker, so they must wait |
+| T7 | A full disk was freed early if its reassignment had completed | Restored. The leader now [hands over](bug-leader-that-cannot-commit.md) in that state |
+| T8 | P5 excluded group committers | Restored |
+| T8 | P5 runs on a healthy cluster, in a quarter of the seeds | **Kept.** The promise is for one failed broker with a quorum and two healthy replicas. The fraction is drawn independently of the outcome, so it only sets the sample size |
+| T8 | The client times out after 2 s, and avoids the broker that just failed | **Kept.** For a silent machine the 5 s are promised only with the timeouts of `config/clients`. The limit itself is unchanged |
+
+## Limits
+
+| ID | Verdict | Evidence |
+|---|---|---|
+| L8 | Fixed | `DamageTest.emptiedMemberIsNoEvidenceThatADamagedBatchIsUncommitted`; passed on real processes |
+| L17, X15 | Fixed while the brokers run; no fix is possible for a jump while they are down; open for a restart after the jump | [Jump of all clocks](bug-jump-of-all-clocks.md). [Two clocks](bug-retention-after-clock-error.md) are fixed for epochs that last `retention.ms`. That nothing expires without a quorum is allowed by the brief, which asks for no expiry |
+| L19, X7 | Dropping what the forced leader lacks is the operator's explicit choice. Dropping what it holds is fixed, except for one case without a possible fix and one open case. The unassigned replica's uncommitted tail is open | [Lost lineage](bug-lost-lineage.md), [unassigned replica](bug-unassigned-tail-without-lineage.md) |
+| W6 | Fixed | `LostLineageTest.divergenceStaysExact`; passed on real processes |
+| W7, X19 | Fixed for elections with a gap. Forcing one before feature version 2 is the operator's explicit choice | `PrunedEpochScenarioTest.divergenceStaysExactAfterLineageAndHistoryArePruned`. The upper bound concerns only expired positions, which get `OFFSET_OUT_OF_RANGE` and have not diverged (`retainedPositionsStayExactAndExpiredOnesAreOutOfRange`). Elections at both versions were only read: the consumer gets an error or an offset below the log start |
+| W11 | Fixed | `MissedExpiryTest` |
+| W13, X39 | Allowed by the brief, which has no lookup by time | Such records need a raised `message.timestamp.after.max.ms` or an earlier release. The answer is never after the first valid match, so nothing valid is skipped (`OffsetLookupTest.boundsSearchThroughInvalidTimestamps`) |
+| X20 | Allowed: the operator's explicit choice | The lag of 10^12 follows only a forced election. Reusing the offsets instead would skip records |
+| C2 | Fixed | `DamageTest.leaderThatMissedAnExpiryDeletesItsDamagedCopyOfAnExpiredBatch`; passed on real processes |
+| S9 | Fixed | `DeletedBatchMatchTest.logAnswersWithinThreeSecondsAfterEverySnapshotIsLost`; on real processes the answer, a refusal, came after 1.3 s |
+| S10 | Fixed for separate incidents; otherwise allowed by the brief, which asks for two copies | `SlowBrokerTest.separateIncidentOnlyDoublesTheMark` |
+| S15, X36 | Allowed by the brief, which bounds elections and not latency | A follower that stalls for 1 s still leaves the ISR (`BackpressureTest`). A leader whose one member is silent hands over (`PartialFailureTest`) |
