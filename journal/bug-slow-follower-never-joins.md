@@ -14,4 +14,4 @@ one that reached the log end within 250 ms, although a member may take 1 s.
 **Cost.** That follower now sets the commit latency, until the controller marks it as slow.
 
 **Remainder.** Another tester (a model) found that round trips of 300 and 600 ms work, but that at 800 ms a follower never connects, as in
-0.3.0: its timeout of 1.5 s includes the handshake. No fix was tried, and there is no test.
+0.3.0: its timeout of 1.5 s includes the handshake. No fix was tried; `followerKeepsItsFirstConnectionAfterASlowHandshake` is expected to fail.

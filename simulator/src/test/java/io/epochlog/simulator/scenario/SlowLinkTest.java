@@ -16,6 +16,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ISR membership under continuous load, while replication takes hundreds of milliseconds. */
 final class SlowLinkTest {
@@ -49,6 +50,28 @@ final class SlowLinkTest {
         scenario.runForMs(Scenario.TIMEOUT_MS);
 
         assertThat(scenario.getState().replicas()).containsExactly(A, B, D);
+    }
+
+    /** Models a round trip of 800 ms. The simulated handshake ignores link delays, so a blocked link stands for its duration. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void followerKeepsItsFirstConnectionAfterASlowHandshake() {
+        long endOffset = Scenario.runSetUp(() -> {
+            long roundTripMs = 800;
+            ScriptedScenario scenario = new ScriptedScenario();
+            scenario.startBrokers(A, B, C);
+            scenario.electLeader(1, A, B, C);
+            scenario.stopBroker(C);
+            scenario.commitRecords(A, 1);
+            scenario.simulation.getNetwork().setLinkDelayNanos(A, C, roundTripMs * 1_000_000);
+            scenario.simulation.getNetwork().partition(A, C);
+            scenario.startBrokers(C);
+            scenario.runForMs(roundTripMs);
+            scenario.simulation.getNetwork().unblockAllLinks();
+            scenario.runForMs(2 * roundTripMs + 400);
+            return scenario.getLog(C).getLogEndOffset();
+        });
+        assertThat(endOffset).isEqualTo(1);
     }
 
     /** Each link carries its 8 MiB window in 4 s. */
