@@ -50,6 +50,10 @@ final class WriteFencing {
                 .distinct()
                 .toList();
         requireLiveMembers(image, selectUnfenced(batch.getState(), isrs, image.getIndex()), "nothing was changed");
+        if (deletedTopic != null) {
+            requireLiveMembers(
+                    image, selectUnfencedCoordinators(batch.getState(), image.getIndex()), "nothing was changed");
+        }
         ControllerReply reply = operation.get();
         if (deletedTopic != null) {
             batch.addVersion3Record(

@@ -42,6 +42,14 @@ class CoordinatorFencingTest {
     }
 
     @Test
+    void deletionChangesNothingIfOffsetsPartitionIsAlreadyUnreachable() {
+        isolateBrokers(4, 5, 6);
+        cluster.runForMs(5_000);
+
+        assertThat(cluster.sendRequest(deletion)).asString().contains("nothing was changed", "[4, 5, 6]");
+    }
+
+    @Test
     void deletionWaitsForSuccessorOfIsolatedCoordinator() {
         isolateBrokers(4);
 
