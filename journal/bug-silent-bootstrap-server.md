@@ -6,7 +6,8 @@
 
 **Cause.** The reachability check, and then the first request, each tried the servers in order.
 
-**Fix.** The other servers are probed 250 ms after the first, and the command begins with the one that accepts.
+**Fix.** The other servers are probed 250 ms after the first, and the command begins with the one that accepts. Kafka's admin client picks its
+own server, which another tester noticed, so it now gives up a connection attempt after 2 s instead of 10 s. That part has no test.
 
 **Test.** `ConnectionOptionsTest` and `CommandNetworkTest.operatorCommandDoesNotWaitForASilentBootstrapServer`.
 

@@ -37,6 +37,7 @@ public final class ConnectionOptions {
     private static final String BOOTSTRAP_SERVERS_KEY = "bootstrap.servers";
     private static final String DEFAULT_BOOTSTRAP_SERVERS = "127.0.0.1:9092";
     private static final int MAX_REQUEST_TIMEOUT_MS = 5_000;
+    private static final int CONNECTION_TIMEOUT_MS = 2_000;
 
     /** How long the first bootstrap server is preferred to the others. */
     private static final Duration FALLBACK_DELAY = Duration.ofMillis(250);
@@ -114,8 +115,11 @@ public final class ConnectionOptions {
 
     /** Returns an admin client that the caller closes, after {@link #checkReachable}. */
     public Admin createAdmin() {
+        Properties properties = getClientProperties();
+        // The client picks a bootstrap server at random, and waits 10 s by default for one that is off.
+        properties.putIfAbsent("socket.connection.setup.timeout.ms", Integer.toString(CONNECTION_TIMEOUT_MS));
         checkReachable();
-        return Admin.create(getClientProperties());
+        return Admin.create(properties);
     }
 
     /**
