@@ -208,10 +208,12 @@ final class RestoreOperator {
                         .anyMatch(brokerId -> reason.contains("from that of brokerId=" + brokerId + " "));
     }
 
-    /** Without a forced election, controllers that only restarted must become active without an operator. */
+    /** Without both a forced election and a broker's lost disk, controllers that only restarted must become active without an operator. */
     private boolean isConfirmationOverdue() {
         return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs
-                && cluster.getCount("controller_forced_elections_total") > 0;
+                && cluster.getCount("controller_forced_elections_total") > 0
+                && cluster.getBrokerIds().stream()
+                        .anyMatch(id -> simulation.getNode(id).getDisk().hasLostSyncedData());
     }
 
     private void checkUsers(MetadataImage image) {
