@@ -327,7 +327,7 @@ class SecurePortsTest {
                     .write(ByteBuffer.allocate(18)
                             .putInt(PEER_MAGIC)
                             .putShort((short) 1)
-                            .putShort(Short.MAX_VALUE)
+                            .putShort((short) 255)
                             .putShort(getControlIndex())
                             .putInt(senderId)
                             .putInt(receiver.id())
