@@ -11,6 +11,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Commits of members whose assignment precedes the recreation of their topic. */
 class RecreatedTopicTest {
@@ -51,6 +53,19 @@ class RecreatedTopicTest {
 
         assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
         assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+    }
+
+    /** A cooperative member keeps its positions through a rebalance. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void refusesPositionOfCooperativeMemberThatRebalancedAfterRecreation() {
+        member.syncProtocolName = "cooperative-sticky";
+        member.protocolNames = List.of(member.syncProtocolName);
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic(FIRST_EPOCH);
+        fixture.awaitResponse(member.joinAndSync());
+
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
     }
 
     @Test
