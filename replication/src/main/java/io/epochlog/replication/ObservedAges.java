@@ -24,6 +24,11 @@ final class ObservedAges {
      * @param medianMs the result of {@link MedianClock#findExpiryTimeMs}
      */
     long updateDueOffset(long highWatermark, long idleMs, long monotonicMs, long medianMs, long retentionMs) {
+        if (!observations.isEmpty() && observations.getFirst().medianMs() > medianMs + MEDIAN_TOLERANCE_MS) {
+            // The clocks were set back, so that observation would block all later ones.
+            observations.clear();
+            observedOffset = 0;
+        }
         if (highWatermark > observedOffset && monotonicMs - observedMs >= retentionMs / OBSERVATIONS_PER_RETENTION) {
             observations.add(new Observation(highWatermark, monotonicMs - idleMs, medianMs - idleMs));
             observedOffset = highWatermark;
