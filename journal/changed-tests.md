@@ -5,10 +5,10 @@ record, but the row for `appendsEqualRecordsUnderReusedSequence` leaves one such
 
 | Test or checker | Verdict | Reason; for WEAKER, what passes now and what restores the check |
 |---|---|---|
-| `ConflictCheck`, `CommittedLog.computeMaxDeletedTimestampMs` | **WEAKER, open** | The bound covers retained batches too. So `INVALID_RECORD` passes for a new batch of a higher epoch that is newer than all deleted ones; a retained predecessor used to forbid it. Use only batches below the log start. That failed seed 553 at 8f4f06bd, and passes seeds 1 to 600 at f8c50dca, possibly because 4d6f7568 lowered the broker's bound |
-| `ProducerActor.mayRepeatLostBatch` | **WEAKER, open** | Its counter is cluster-wide, so one partition's lost producer state excuses `INVALID_RECORD` in others. Count per partition, or delete it (*) |
-| `SimulatedCluster.restoreControllers` (05f03ac2) | **WEAKER in coverage, open** | No seed restores all controllers as files, so only scripted tests cover the wait for every broker after that. Choose between both kinds of restore (*) |
-| `ProducerSequenceTest.appendsEqualRecordsUnderReusedSequence`, deleted in 931d2f92 | **WEAKER in coverage, open** | Its successors wait for the first answer, or model KafkaJS. Dropping a recognized client's equal records while the original is in flight would pass. Restore it with `reconnectAsSoftware("platformatic-kafka")` |
+| `ConflictCheck`, `CommittedLog.computeMaxDeletedTimestampMs` | **WEAKER, restored** as suggested | The bound covers retained batches too. So `INVALID_RECORD` passes for a new batch of a higher epoch that is newer than all deleted ones; a retained predecessor used to forbid it. Use only batches below the log start. That failed seed 553 at 8f4f06bd, and passes seeds 1 to 600 at f8c50dca, possibly because 4d6f7568 lowered the broker's bound |
+| `ProducerActor.mayRepeatLostBatch` | **WEAKER, restored** as suggested | Its counter is cluster-wide, so one partition's lost producer state excuses `INVALID_RECORD` in others. Count per partition, or delete it (*) |
+| `SimulatedCluster.restoreControllers` (05f03ac2) | **WEAKER in coverage, restored** as suggested | No seed restores all controllers as files, so only scripted tests cover the wait for every broker after that. Choose between both kinds of restore (*) |
+| `ProducerSequenceTest.appendsEqualRecordsUnderReusedSequence`, deleted in 931d2f92 | **WEAKER in coverage, restored** as suggested | Its successors wait for the first answer, or model KafkaJS. Dropping a recognized client's equal records while the original is in flight would pass. Restore it with `reconnectAsSoftware("platformatic-kafka")` |
 | `ControllerGrowthTest` (ac95e98) | **WEAKER, open** | Writes may resume 15 s after the restart instead of about 5 s. The election keeps its 5 s, which is all that P5 promises. Removing the wait for registrations restores the limit |
 | `RestoreOperator.isConfirmationOverdue` | **WEAKER, restored** in d82f95db | It recovered stuck controllers after any forced election. Now a broker's disk must also have lost data (*) |
 | The rest of `ConflictCheck` and `ProducerActor` | Follows the changelog | Partly stored batches and retries without a digest fail, and a failing producer is replaced. Stricter on uncommitted records, `KAFKA_STORAGE_ERROR` and `DUPLICATE_SEQUENCE_NUMBER` |

@@ -87,7 +87,9 @@ final class RestoreOperator {
         if (isRecoveryPossible() && !backups.isEmpty()) {
             restored = true;
             activationsBeforeRestore = cluster.getImage().getHistory().activations();
-            cluster.restoreControllers(backups.get(random.nextInt(backups.size())));
+            cluster.restoreControllers(
+                    backups.get(random.nextInt(backups.size())),
+                    random.nextBoolean() ? SimulatedDisk::restoreSnapshot : SimulatedDisk::restoreBlockSnapshot);
         }
     }
 

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -168,12 +169,18 @@ public final class SimulatedCluster {
 
     /** Stops all controllers and rolls their block devices back, which they cannot detect. One that {@code backup} lacks gets an empty disk. */
     public void restoreControllers(Map<Integer, SimulatedDisk.Snapshot> backup) {
+        restoreControllers(backup, SimulatedDisk::restoreBlockSnapshot);
+    }
+
+    void restoreControllers(
+            Map<Integer, SimulatedDisk.Snapshot> backup,
+            BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
         timeline.recordEvent(null, backup.isEmpty() ? "emptying all controllers" : "restoring all controllers");
         for (int nodeId : controllerIds) {
             SimulatedNode node = simulation.getNode(nodeId);
             node.losePower();
             if (backup.containsKey(nodeId)) {
-                node.getDisk().restoreBlockSnapshot(backup.get(nodeId));
+                restoreMethod.accept(node.getDisk(), backup.get(nodeId));
             } else {
                 node.getDisk().wipe();
             }

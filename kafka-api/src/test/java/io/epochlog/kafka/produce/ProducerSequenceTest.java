@@ -133,6 +133,19 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
     }
 
     @Test
+    void appendsEqualRecordsThatANamedClientHasInFlightUnderOneSequence() {
+        reconnectAsSoftware("platformatic-kafka");
+        sendBatch(0, 0, "a");
+        timestampMs++;
+        sendBatch(0, 0, "a");
+        assertThat(List.of(receiveResult(), receiveResult())).containsExactly("0", RETRY);
+        assertResults(0, 0, "a", "1", "1");
+        timestampMs--;
+        assertResult(0, 0, "a", "0");
+        assertThat(readValues()).isEqualTo("aa");
+    }
+
+    @Test
     void acknowledgesKafkaJsRetryWhileItsOriginalIsInFlight() {
         sendKafkaJsBatch(0, "a");
         timestampMs++;

@@ -37,7 +37,6 @@ public final class CommittedLog {
 
     private final RemovedRecords removedRecords;
     private long endOffset;
-    private long maxTimestampMs = Long.MIN_VALUE;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
     private long deletedOffset;
@@ -86,13 +85,17 @@ public final class CommittedLog {
                 == equalRecordCounts.getOrDefault(recordId, 1);
     }
 
-    /** Returns an upper bound of the timestamps in segments with deleted records, which can also hold later ones. */
+    /** Returns an upper bound of the timestamps of the batches with deleted records. */
     public long computeMaxDeletedTimestampMs() {
         long knownOffsetCount = batchesByOffset.headMap(highestLogStartOffset).entrySet().stream()
                 .mapToLong(entry ->
                         Math.min(highestLogStartOffset, entry.getValue().endOffset()) - entry.getKey())
                 .sum();
-        return knownOffsetCount < highestLogStartOffset ? Long.MAX_VALUE : maxTimestampMs;
+        return knownOffsetCount < highestLogStartOffset
+                ? Long.MAX_VALUE
+                : batchesByOffset.headMap(highestLogStartOffset).values().stream()
+                        .mapToLong(batch -> BatchHeader.getMaxTimestampMs(batch.bytes(), 0))
+                        .reduce(Long.MIN_VALUE, Math::max);
     }
 
     public boolean hasOneLeaderEpoch() {
@@ -253,7 +256,6 @@ public final class CommittedLog {
             removedRecords.checkNoOffsetIsReused(batch.bytes(), source);
         }
         batchesByOffset.put(baseOffset, batch);
-        maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getMaxTimestampMs(batch.bytes(), 0));
         if (hasRecordIds) {
             for (Record record :
                     MemoryRecords.readableRecords(batch.bytes().duplicate()).records()) {

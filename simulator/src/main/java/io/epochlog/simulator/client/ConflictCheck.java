@@ -95,17 +95,9 @@ final class ConflictCheck {
         return false;
     }
 
-    boolean mayHaveDeletedTimestamp(SentBatch batch) {
+    private boolean mayHaveDeletedTimestamp(SentBatch batch) {
         return committed.getHighestLogStartOffset() > 0
                 && (!storesTimestampBound || batch.minTimestampMs() <= committed.computeMaxDeletedTimestampMs());
-    }
-
-    /** Returns whether the log retains a batch that was committed when {@code batch} was first sent. */
-    boolean hasRetainedPredecessor(SentBatch batch) {
-        long limitOffset = minOffsetsByRecordId.getOrDefault(batch.recordIds().getFirst(), 0L);
-        return sentBatches.stream()
-                .mapToLong(other -> committed.findOffset(other.recordIds().getFirst()))
-                .anyMatch(offset -> offset >= committed.getHighestLogStartOffset() && offset < limitOffset);
     }
 
     /** Lists the latest batches with their committed offsets, for the report of a violation. */

@@ -62,7 +62,6 @@ public final class ProducerActor extends ClientActor {
     private final List<PendingBatch> pendingBatches = new ArrayList<>();
     private final ProducerBehavior behavior;
     private final RecordGenerator generator;
-    private final SimulatedCluster cluster;
 
     /** Whether logs have stored the digests and the timestamp bound of deleted records from their creation. */
     private final boolean startedAtVersion3;
@@ -84,7 +83,6 @@ public final class ProducerActor extends ClientActor {
             int producerIndex,
             Set<Long> allocatedProducerIds) {
         super(cluster, topic);
-        this.cluster = cluster;
         startedAtVersion3 = cluster.getImage().getFeatureVersion() >= FeatureVersion.V3;
         this.partitionId = partitionId;
         this.committed = committed;
@@ -245,18 +243,8 @@ public final class ProducerActor extends ClientActor {
 
     /** Returns whether docs/producers.md lists the case as one in which the log can lack the evidence for any batch. */
     private boolean mayFailUntilRestart(PendingBatch failed) {
-        return mayRepeatLostBatch(failed)
-                || (conflicts.needsDeletedRecords(failed.numbering)
-                        && (!startedAtVersion3 || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING));
-    }
-
-    /** Without producer entries, only a timestamp above the stored bound shows that a first batch is new. */
-    private boolean mayRepeatLostBatch(PendingBatch batch) {
-        return cluster.getCount("storage_producer_state_losses_total") > 0
-                && committed.getHighestLogStartOffset() > 0
-                && (conflicts.mayHaveDeletedTimestamp(batch.numbering)
-                        || (batch.numbering.epoch() == 0 && batch.firstSequence != 0))
-                && !conflicts.hasRetainedPredecessor(batch.numbering);
+        return conflicts.needsDeletedRecords(failed.numbering)
+                && (!startedAtVersion3 || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING);
     }
 
     /** Returns a test for the IDs of the records above the high watermark, which accepts any ID if they are unreadable. */
@@ -359,8 +347,7 @@ public final class ProducerActor extends ClientActor {
         boolean canFailWith(Errors error, @Nullable PartitionLog leaderLog) {
             return switch (error) {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
-                case INVALID_RECORD ->
-                    conflicts.isConflictPossible(numbering, readUncommittedIds(leaderLog)) || mayRepeatLostBatch(this);
+                case INVALID_RECORD -> conflicts.isConflictPossible(numbering, readUncommittedIds(leaderLog));
                 default -> false;
             };
         }
