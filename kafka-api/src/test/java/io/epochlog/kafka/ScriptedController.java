@@ -34,7 +34,7 @@ public final class ScriptedController {
     public final List<ControllerRequest> requests = new ArrayList<>();
     public final Map<Integer, LineageEntry> lineageByEpoch = new HashMap<>();
     public MetadataImage image = MetadataImage.EMPTY;
-    private long nextProducerId = 1_000;
+    public long nextProducerId = 1_000;
 
     ScriptedController(Simulation simulation) {
         this.simulation = simulation;

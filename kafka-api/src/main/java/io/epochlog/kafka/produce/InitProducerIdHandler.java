@@ -68,9 +68,10 @@ public final class InitProducerIdHandler {
     private void handleAllocation(ControllerReply reply) {
         allocating = false;
         if (reply instanceof ControllerReply.ProducerIdBlock block) {
-            nextProducerId = block.firstProducerId();
+            // kafka-ts takes ID 0 for none, and retries its first batch under another ID.
+            nextProducerId = Math.max(1, block.firstProducerId());
             blockSize = block.count();
-            remainingIdCount = blockSize;
+            remainingIdCount = block.firstProducerId() + blockSize - nextProducerId;
             assignProducerIds();
             return;
         }

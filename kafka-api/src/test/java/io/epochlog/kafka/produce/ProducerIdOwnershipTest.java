@@ -39,6 +39,22 @@ class ProducerIdOwnershipTest {
     }
 
     @Test
+    void issuesNoIdZeroWithoutAPrincipal() {
+        TestCluster anonymousCluster = new TestCluster();
+        // The next block begins at 0.
+        anonymousCluster.controller.nextProducerId = -100;
+        for (int index = 0; index < 5; index++) {
+            assertThat(anonymousCluster
+                            .connectClient(1)
+                            .callApi(
+                                    new InitProducerIdRequestData().setTransactionalId(null),
+                                    InitProducerIdResponseData.class)
+                            .producerId())
+                    .isPositive();
+        }
+    }
+
+    @Test
     void acceptsProducerIdsOfEarlierReleasesAndOfQuarantineRestore() {
         assertThat(produceBatch("CN=scanner", (126L << 48) + 4_000_000, 0)).isEqualTo(Errors.NONE);
         assertThat(produceBatch("CN=scanner", Long.MAX_VALUE - 1, 0)).isEqualTo(Errors.NONE);
