@@ -7,7 +7,7 @@ public interface GroupClient {
     /** Returns a monotonic time at which the client had not abandoned the request. */
     long getConfirmationNanos();
 
-    /** Reports, possibly inside the call, whether {@link #getConfirmationNanos} has advanced to the time of this call. */
+    /** Reports, possibly inside the call, whether {@link #getConfirmationNanos} has advanced to a lower bound of the request's arrival. */
     void confirmRequest(Consumer<Boolean> callback);
 
     /** Returns whether the client reports a group once if several brokers list it. */

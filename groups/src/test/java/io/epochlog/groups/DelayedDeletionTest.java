@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Deletions that their client abandoned between a commit on {@code earlier} and one on {@code later}. */
 class DelayedDeletionTest {
@@ -50,6 +52,17 @@ class DelayedDeletionTest {
 
         assertThat(deleteOffsets("earlier")).isEqualTo(Errors.NONE);
         assertThat(client.fetchOffsets()).containsExactly(2L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "commit times are kept per topic", withExceptions = AssertionFailedError.class)
+    void offsetDeletionIgnoresLaterCommitOfAnotherPartition() {
+        OffsetClient sharedClient = new OffsetClient(fixture, "billing", "shared", fixture.createTopic("shared", 2));
+        sharedClient.commitOffset(1, 0);
+        fixture.abandonRequests();
+        sharedClient.commitOffset(2, 1);
+
+        assertThat(deleteOffsets("shared")).isEqualTo(Errors.NONE);
     }
 
     private OffsetClient createClient(String topicName) {

@@ -339,6 +339,9 @@ public final class Session implements ClientSession {
         }
         recordArrival(exchange);
         groupRequestReceived |= exchange.isGroupConsumerRequest();
+        if (startedExchanges.isEmpty() && waitingExchanges.isEmpty()) {
+            groupClient.recordBusyStart();
+        }
         waitingExchanges.addLast(exchange);
         startWaitingExchanges();
         if (admission != null) {

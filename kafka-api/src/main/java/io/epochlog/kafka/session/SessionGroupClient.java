@@ -14,6 +14,9 @@ public final class SessionGroupClient implements GroupClient {
     private long confirmationNanos;
     private boolean reconnectRequired;
 
+    /** A lower bound of the arrival of each unanswered request, which can have been queued behind others. */
+    private long busySinceNanos = Long.MIN_VALUE;
+
     /** Runs on the network thread. */
     SessionGroupClient(Session session, EventLoop loop) {
         this.session = session;
@@ -33,7 +36,7 @@ public final class SessionGroupClient implements GroupClient {
             callback.accept(false);
             return;
         }
-        long startNanos = loop.getMonotonicNanos();
+        long startNanos = busySinceNanos;
         loop.scheduleMs(ChangeForwarder.DISCONNECT_WAIT_MS, () -> {
             if (!session.isClosed()) {
                 confirmationNanos = Math.max(confirmationNanos, startNanos);
@@ -45,6 +48,11 @@ public final class SessionGroupClient implements GroupClient {
     @Override
     public boolean mergesListings() {
         return session.isJavaClient() || session.isSaramaClient() || session.isKafkaPython();
+    }
+
+    /** Call when a request arrives while no other is unanswered. */
+    void recordBusyStart() {
+        busySinceNanos = loop.getMonotonicNanos();
     }
 
     /** Call after each response. */

@@ -324,15 +324,36 @@ final class DelayedAdminRequestTest {
         assertThat(deleteGroupOverOlderConnection("librdkafka", 60_000)).isEqualTo("offset=-1");
     }
 
-    /** Returns the group's offset afterwards. */
-    private String deleteGroupOverOlderConnection(String softwareName, long disconnectDelayMs) {
-        int coordinatorId = IntStream.generate(() -> {
+    @Test
+    void queuedGroupDeletionKeepsCommitThatFollowedItsArrival() {
+        int coordinatorId = waitForCoordinatorId();
+        ClientSession session = scenario.getBroker(coordinatorId).node().openSession(new RecordingConnection());
+        KafkaTestClient client = scenario.connectClient(coordinatorId);
+        assertThat(client.commitGroupOffset(0)).isEqualTo("committed");
+        for (int index = 0; index < 2; index++) {
+            enqueueAsKafkaPython(session, new DeleteGroupsRequestData().setGroupsNames(List.of("billing")));
+        }
+        scenario.runForMs(1_000);
+
+        assertThat(client.commitGroupOffset(0)).isEqualTo("committed");
+        scenario.runForMs(6_000);
+
+        assertThat(client.fetchGroupOffset()).isEqualTo("offset=0");
+    }
+
+    private int waitForCoordinatorId() {
+        return IntStream.generate(() -> {
                     scenario.runForMs(1_000);
                     return scenario.connectClient(A).findCoordinatorId();
                 })
                 .limit(10)
                 .max()
                 .orElseThrow();
+    }
+
+    /** Returns the group's offset afterwards. */
+    private String deleteGroupOverOlderConnection(String softwareName, long disconnectDelayMs) {
+        int coordinatorId = waitForCoordinatorId();
         RecordingConnection connection = new RecordingConnection();
         Session delayedSession =
                 (Session) scenario.getBroker(coordinatorId).node().openSession(connection);
@@ -373,12 +394,16 @@ final class DelayedAdminRequestTest {
     }
 
     private void sendAsKafkaPython(ClientSession session, ApiMessage request) {
+        enqueueAsKafkaPython(session, request);
+        scenario.runForMs(1_000);
+    }
+
+    private void enqueueAsKafkaPython(ClientSession session, ApiMessage request) {
         scenario.getBroker(A)
                 .runtime()
                 .loop()
                 .execute(session.decodeRequest(EncodedRequest.encodeRequest(request, 2, "kafka-python-2.3.0", 0)
                         .payload()));
-        scenario.runForMs(1_000);
     }
 
     private static final class RecordingConnection implements ClientConnection {
