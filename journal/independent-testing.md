@@ -1,10 +1,10 @@
-# Independent testing of 0.3.0
+# Independent testing
 
 Each tester was a model that wrote none of the code and did not read this journal. All ran unchanged builds as separate processes on one
 machine, mostly under heavy load from other work. A find repeated, and passed without its trigger. Each has a `bug-*.md` file, or a
 paragraph in the file of the fix that caused it.
 
-## Before the fixes
+## Before the fixes of 0.3.0
 
 | Part | Finds | Passed |
 |---|---|---|
@@ -12,7 +12,7 @@ paragraph in the file of the fix that caused it.
 | Clients and groups | A renumbered Java retry stored twice; an assignor forgotten, members expelled and a regular expression widened in a failover or pause; two faults of large classic groups; incomplete listings; a group not found during a migration | franz-go 1.22.5 and sarama 1.62.0 under faults; groups without a quorum; 10,000 members through a failover; group ACLs; 18,126 lookups by time |
 | Operator's tools | Gap batches counted by retention; three faults of `quarantine restore`; a false success of `finalize-upgrade`; commands under ACLs; two alerts; no offsets topic at the replica limit; cancelling a decommission's move; two owners as a regex member joined | Upgrade, rollback and finalization from both releases under load; backups; duplicate node IDs; expired certificates; nine alerts |
 
-## On the fixes
+## On the fixes of 0.3.0
 
 | Fixes | Regressions | Cases that the fix missed | Not tested |
 |---|---|---|---|
@@ -36,11 +36,37 @@ Under CPU contention, D4's script with kafka-python 2.3 sometimes hangs: 3 of 8 
 connection reset, the client's `_fail_batch` raises "'KafkaConnectionError' object is not callable". A shortened copy of the script also timed out in
 10 of 15 finished runs on 0.2.0.
 
-## Leads that nobody has run
+## On 0.3.0
 
-- A damaged header in an unused WAL file would mark all partitions as damaged.
-- The copy marker is renewed before repairs finish, so a crash then might skip the full check of a restored directory.
-- A broker that restarted without a free byte did not serve within 30 s, once, also on 0.2.0.
-- `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
-- A decommission does not warn of unrestored quarantine files; `reset-offsets --to-offset` accepts an offset in a gap; moves ignore the replica limit.
-- `cluster top` printed nothing within 40 s with three of seven brokers killed, on both builds.
+| Part | Finds | Passed |
+|---|---|---|
+| Histories, latency, slow disks | 6: a replayed setting change that deleted records; a commit lost at a lagging coordinator; a slow follower never joined; a deletion that deleted nothing; ISR shrinks on overloaded disks; two copies at `min.insync.replicas=3` | A soak of 21 minutes with 266 faults; nine histories with 490,000 records; 13,500 lookups by time. The checker was an earlier tester's, extended, and relaxed for the documented refusal of deleted batches |
+| Stock clients | 8: `consume` crashed; admin clients conflicted with themselves; the billing example charged twice; the lost commit; refusals after an upgrade; kafka-python's admin client; DeleteRecords of over 10,000 partitions; `consume` on a slow link | Ten histories with 1.18 million records and eight libraries; 30,661 charges through 28 faults |
+| Controllers and secure clusters | 9: two losses with restored controllers; a hung controller disk; unmounted directories after a recovery; wrong answers of `health` and `verify`; a cancelled move; a dropped drain; silent bootstrap servers | 107 procedures with 198,429 records, including 61 recoveries |
+| The fixes that had no tester | 5: a duplicate after a clock jump; no remedy for a damaged WAL batch; a lookup on a hung disk; repeated settings; a restore beside a damaged epoch | Variants of D25, F1, F16 and F24. F11's script gave no result |
+
+## On the fixes of 0.3.1
+
+| Fixes | Regressions | Missed or older cases | Only read, or not reached |
+|---|---|---|---|
+| Storage and producers | 2, one of which stored retries twice | 0 | 0507def8; the damage paths of 4d6f7568 and ddec474a; bad inodes |
+| Replication | 1 | 1 | The hand-over past a full follower; throttles |
+| Groups and commands | 5 | 0 | Decoy salts; the handshake's check byte; sarama's reset |
+| Controller and recovery | 3 | 1 | 0151c4ff, 48527831, bd6f32fb, 6e7268ee; fencing behind a rejecting firewall |
+| The follow-ups for producers and replication | 0 | 1 | |
+| Remaining leads, and group deletions | 2 | 2 | |
+
+An independent reader judged the [changed tests](changed-tests.md).
+
+## Open leads
+
+The `leads-*.md` files have the results of earlier leads.
+
+- librdkafka reported success without an offset for 2 to 4 records per producer under faults, in 4 of 6 runs of 0.3.0 and 0.3.1. Each record was stored once.
+- kafka-ts 1.4.0 stores duplicates under faults on both releases, probably because it resends under a new producer ID. 1.5.0 does not.
+- @platformatic/kafka 1.35 hangs on both releases; 2.20 works. franz-go keeps failing after a topic's recreation.
+- A controller whose name has two addresses, the first dead, does not rejoin.
+- A secure `cluster start` on emptied controllers printed nothing for 100 s. `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
+- Decoy salts change when `__consumer_offsets` is created and in an upgrade, while real salts do not.
+- By reading: the restore check ignores the change times of extents; `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms; moves ignore the replica limit.
+- A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.

@@ -76,6 +76,9 @@ A seed reproduces only at its commit, so scenario tests are the evidence, unless
 | About 4,770 from 800,060,000 | b8c530c6, likewise | 0 |
 | About 3,830 from 800,090,000 | 958157c0, likewise | 0 |
 | About 4,460 from 800,120,000 | 1ecac4b5 | 0 |
+| About 35,600 from 900,000,000 | 3b83173d | 20 |
+| About 40,100 from 900,100,000 | 99531329 | 9 |
+| About 37,200 from 900,200,000 | 43fb722b | 10 |
 
 Each campaign was stopped for newer code, so none ran its coverage check. These are too few seeds to exclude faults as rare as those of the first table.
 
@@ -91,3 +94,5 @@ Each campaign was stopped for newer code, so none ran its coverage check. These 
 | 900203275, 900137031, 900138783 | Two or three logs flagged as lost after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
 | 900001031 (0.3.0) | A broker that restarts at feature version 1 has no record of its losses, and flags every log until it rejoins. It was therefore no witness that the leader's damaged batch was uncommitted | Open; an operator can now [force the leader](bug-emptied-replica-as-evidence.md). `DamageTest` has an expected failure, which passes at version 2. A fix needs the controller's evidence in the registration's reply, and was not tried |
 | 900031216 (0.3.0) | A leader without its one member heard a follower with a full disk | [Fixed](bug-leader-that-cannot-commit.md); it passes on 0.3.0 with that fix |
+| 900212988, 900219993 | No progress | Not diagnosed |
+| The others from 900,000,000 | Refused batches, and two starts without an identity file | See [dropped segments](bug-conflict-after-segment-drop.md) and the [storage leads](leads-storage.md). 900214886, 900225388 and 900231775 are not diagnosed |
