@@ -22,7 +22,5 @@ Waiting for a FIN does not help with librdkafka. A connection's last response pr
 request. [Requests that conflict with no change](bug-delayed-purge.md) have another rule.
 
 **Long-lived librdkafka clients** got that refusal in plain use, for example for deleting a topic that another client had created. Accepting it would also
-accept a delayed deletion. Instead, the admin broker closes such a client's idle connection after another's change, so that its next request opens a new
-one (`closesIdleAdminConnectionOfLibrdkafkaAfterForeignChange`). librdkafka logs that disconnect, and a request that crosses it fails. A connection that is in use
-or younger than 10 s stays open, because librdkafka would double its reconnect backoff. So do those to other brokers, which carry DeleteRecords, because it
-would report all brokers as down. These cases keep the refusal.
+accept a delayed deletion. Closing such a client's idle connection after another's change was built and undone: an independent tester (a model)
+showed that 24 of 80 unrelated requests crossed the close and failed. The refusal stays.

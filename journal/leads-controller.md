@@ -9,7 +9,7 @@ Independent testers (models) left these leads on 0.2.0. A model checked each on 
 | A controller whose disk hangs keeps sending statuses | Run | It counted as healthy. [Fixed](bug-hung-controller-disk.md) |
 | An ISR that is cut off from the controllers acknowledges writes after a forced election | Run | Refused with dropped packets, but not with rejected ones. [Fixed](bug-writes-to-unfenced-isr.md), except behind a proxy |
 | A resent setting change overwrites a later one | Run | It did. [Fixed](bug-replayed-change.md), for every kind of request |
-| DeleteRecords takes effect after its client has left | Simulated, and run with the fix | It did. [Fixed](bug-delayed-purge.md) for Java clients and prompt disconnects |
+| DeleteRecords takes effect after its client has left | Simulated, and run with the fix | It did. [Fixed](bug-delayed-purge.md) for prompt disconnects |
 | ACL and user changes, reassignments and forced elections never check the session | Read | All pass through `ChangeForwarder`, which does |
 | A broker without controllers omits added partitions | Run | It listed 1 of 3 for the 10 s observed. No fix: it cannot tell this from the loss of all controllers, in which it must answer. `ControllerLimitsTest.brokerWithoutControllersKnowsOfAcknowledgedPartitions` is expected to fail |
 | A deposed leader serves deleted records | Run, after a pause | Did not show: Fetch got `NOT_LEADER_OR_FOLLOWER`. By reading, the earliest offset is confirmed first |
@@ -39,7 +39,7 @@ These are the limits that 0.2.0 admitted.
 | ID | Verdict | Evidence |
 |---|---|---|
 | L1 | Fixed | A missing newest WAL file before a recovery: `MissingWalFileTest`. A run kept all 1,411 records |
-| L2 | Fixed for Java clients; no fix is possible for the rest | Late admin requests: `ChangeOrderTest`, `DelayedAdminRequestTest`, five runs. For a client that repeats nothing, a late request [equals a fresh one](bug-delayed-purge.md); both classes have expected failures |
+| L2 | Fixed for conflicting changes and prompt disconnects; open for other requests of Java clients; no fix is possible for the rest | Late admin requests: `ChangeOrderTest`, `DelayedAdminRequestTest`, five runs. For a client that repeats nothing, a late request [equals a fresh one](bug-delayed-purge.md); both classes have expected failures |
 | L4 | Fixed for copied files; no fix is possible for disk snapshots | Restored controllers act: `RecoveryScenarioTest.restoredControllersElectNothingThatTwoSilentReplicasCouldContradict`; a run kept all 20 records. [The argument](bug-restored-controllers-act.md), with expected failures in `RestoredControllersTest` |
 | L5 | Fixed | A rolled-back broker in a recovery: `RecoveryScenarioTest.brokerRestoredAfterRecoveryIsNotElectedWhileIntactReplicaIsSilent`. A run kept all 21 records |
 | L6 | Fixed | A recovery from brokers that were declared lost: `RecoveryScenarioTest.brokersThatWereDeclaredLostCannotRecoverAlone`. A run kept the topic |
@@ -66,4 +66,4 @@ These are the limits that 0.2.0 admitted.
 | X33 | No fix is possible | As C3 |
 | X34 | Open | As C6 |
 | X35 | No fix is possible | As C5 |
-| X37 | Fixed for Java clients; no fix is possible for the rest | As L2 |
+| X37 | Fixed for conflicting changes and prompt disconnects; open for other requests of Java clients; no fix is possible for the rest | As L2 |

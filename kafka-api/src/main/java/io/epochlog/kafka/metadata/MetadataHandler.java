@@ -2,7 +2,6 @@ package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.security.AuthorizedOperations;
-import io.epochlog.kafka.session.AdminConnectionCloser;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ResponseFrame;
@@ -184,7 +183,10 @@ public final class MetadataHandler {
         if (self != null && self.live() && session.isJavaClient()) {
             return self.identity().brokerId();
         }
-        return AdminConnectionCloser.findAdminBrokerId(image)
+        return image.getBrokers().stream()
+                .filter(BrokerState::live)
+                .mapToInt(broker -> broker.identity().brokerId())
+                .findFirst()
                 .orElse(context.runtime().nodeId());
     }
 

@@ -50,15 +50,12 @@ public record BrokerContext(
 
     /**
      * Like {@link #refreshImageIfAwaited}, for a request that can delete later records without conflicting with any change. On an
-     * idle connection, its client may have given up on it. The Java client, which has one request in flight, repeats it on a new
-     * connection if it still waits. Other clients repeat nothing, so only their disconnect is awaited.
+     * idle connection, its client may have given up on it, so its disconnect is awaited.
      */
     public void confirmRequestAndRefreshImage(Exchange exchange, Consumer<Boolean> callback) {
         Session session = exchange.getSession();
         if (exchange.getStartMs() - session.getLastAnsweredRequestMs() < MIN_CLIENT_TIMEOUT_MS) {
             refreshImageIfAwaited(exchange, callback);
-        } else if (session.isJavaClient()) {
-            session.closeConnection();
         } else {
             getLoop().scheduleMs(FIN_WAIT_MS, () -> refreshImageIfAwaited(exchange, callback));
         }

@@ -109,14 +109,6 @@ public final class Exchange implements Runnable {
         return apiKey == key.id;
     }
 
-    boolean isGroupConsumerRequest() {
-        return hasApiKey(ApiKeys.JOIN_GROUP)
-                || hasApiKey(ApiKeys.HEARTBEAT)
-                || hasApiKey(ApiKeys.CONSUMER_GROUP_HEARTBEAT)
-                || hasApiKey(ApiKeys.OFFSET_COMMIT)
-                || hasApiKey(ApiKeys.OFFSET_FETCH);
-    }
-
     boolean isProduce() {
         return apiKey == ApiKeys.PRODUCE.id;
     }

@@ -60,7 +60,6 @@ public final class Session implements ClientSession {
     private final RetryTimestamps retryTimestamps = new RetryTimestamps();
     private long unansweredBytes;
     private long unsentBytes;
-    private final long acceptedMs;
     private long lastAnsweredRequestMs;
 
     /** Completed exchanges whose responses must not wait for others. */
@@ -73,7 +72,6 @@ public final class Session implements ClientSession {
     private boolean saramaClient;
     private boolean readingPaused;
     private boolean suspended;
-    private boolean groupRequestReceived;
     private boolean requestReceived;
     private boolean queued;
     private boolean closed;
@@ -92,8 +90,7 @@ public final class Session implements ClientSession {
         this.registry = registry;
         this.decoder = decoder;
         this.connection = connection;
-        acceptedMs = context.getLoop().getMonotonicMs();
-        lastAnsweredRequestMs = acceptedMs;
+        lastAnsweredRequestMs = context.getLoop().getMonotonicMs();
         authentication = new Authentication(connection);
         initialImageIndex = context.controller().getImageIndexForNewConnection();
         diskReads = new DiskReadQueue(context.budget().diskReads());
@@ -190,17 +187,9 @@ public final class Session implements ClientSession {
         return unansweredBytes;
     }
 
-    long getAcceptedMs() {
-        return acceptedMs;
-    }
-
     /** Returns when the last answered request started, or when the connection was accepted. */
     long getLastAnsweredRequestMs() {
         return lastAnsweredRequestMs;
-    }
-
-    boolean isProducerOrConsumer() {
-        return producer || groupRequestReceived || consumerState.getFetchState() != null;
     }
 
     public boolean isTransportCongested() {
@@ -252,9 +241,6 @@ public final class Session implements ClientSession {
         retryTimestamps.setSoftwareName(name);
         librdkafkaClient = name.contains("rdkafka") || name.startsWith("confluent-kafka");
         javaClient = name.equals("apache-kafka-java");
-        if (librdkafkaClient && !closed) {
-            registry.addLibrdkafkaSession(this);
-        }
     }
 
     public boolean isClosed() {
@@ -338,7 +324,6 @@ public final class Session implements ClientSession {
             registry.addSession(this);
         }
         recordArrival(exchange);
-        groupRequestReceived |= exchange.isGroupConsumerRequest();
         if (startedExchanges.isEmpty() && waitingExchanges.isEmpty()) {
             groupClient.recordBusyStart();
         }

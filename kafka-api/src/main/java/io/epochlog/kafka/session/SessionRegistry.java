@@ -31,7 +31,6 @@ public final class SessionRegistry {
     private final ArrayDeque<Exchange> idleExchanges = new ArrayDeque<>();
     private final ResponseQueue responseQueue;
     private final VersionProbeFilter probeFilter;
-    private final AdminConnectionCloser adminConnections;
     private long lastConnectionId;
 
     private boolean producersPaused;
@@ -47,7 +46,6 @@ public final class SessionRegistry {
         NodeRuntime runtime = context.runtime();
         responseQueue = new ResponseQueue(runtime.loop());
         probeFilter = new VersionProbeFilter(runtime.loop());
-        adminConnections = new AdminConnectionCloser(context);
         Metrics metrics = runtime.metrics();
         metrics.registerGauge(
                 "kafka_response_queue_length", "Connections that wait to be sent a response", responseQueue::getLength);
@@ -63,7 +61,6 @@ public final class SessionRegistry {
         runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, () -> {
             closeSessionsIfUnavailable();
             closeStalledReaders();
-            adminConnections.closeOutdatedSessions();
             probeFilter.recordProgress();
         });
     }
@@ -104,10 +101,6 @@ public final class SessionRegistry {
         sessions.add(session);
     }
 
-    void addLibrdkafkaSession(Session session) {
-        adminConnections.addSession(session);
-    }
-
     void addProducer(Session session) {
         producers.add(session);
     }
@@ -115,7 +108,6 @@ public final class SessionRegistry {
     void removeSession(Session session) {
         sessions.remove(session);
         producers.remove(session);
-        adminConnections.removeSession(session);
     }
 
     boolean areProducersPaused() {

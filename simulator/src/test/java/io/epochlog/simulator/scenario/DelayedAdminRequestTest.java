@@ -196,7 +196,7 @@ final class DelayedAdminRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"apache-kafka-java, 60000, 0", "librdkafka, 200, 0", "librdkafka, 60000, 10"})
+    @CsvSource({"apache-kafka-java, 200, 0", "librdkafka, 200, 0", "librdkafka, 60000, 10"})
     void purgeOnIdleConnectionNeedsAClientThatStillWaits(
             String softwareName, long disconnectDelayMs, long expectedStartOffset) {
         KafkaTestClient client = scenario.connectClient(A);
@@ -240,35 +240,11 @@ final class DelayedAdminRequestTest {
         request.resources().iterator().next().setResourceName("newer");
 
         client.sendRequest(request, 2);
+        scenario.simulation.scheduleMs(200, client::close);
         scenario.runForMs(1_000);
 
         assertThat(scenario.getImage().findTopic("newer").config().getRetentionMs())
                 .isEqualTo(-1);
-        assertThat(client.isClosed()).isTrue();
-    }
-
-    @Test
-    void closesIdleAdminConnectionOfLibrdkafkaAfterForeignChange() {
-        KafkaTestClient idleClient = scenario.connectClient(A);
-        KafkaTestClient changingClient = scenario.connectClient(A);
-        KafkaTestClient activeClient = scenario.connectClient(A);
-        KafkaTestClient consumer = scenario.connectClient(A);
-        KafkaTestClient clientOfOtherBroker = scenario.connectClient(B);
-        List<KafkaTestClient> clients =
-                List.of(idleClient, changingClient, activeClient, consumer, clientOfOtherBroker);
-        clients.forEach(client -> client.sendSoftwareName("librdkafka"));
-        scenario.commitRecords(A, 10);
-        consumer.fetchRecords(0, -1);
-        scenario.runForMs(11_000);
-        assertThat(clients).noneMatch(KafkaTestClient::isClosed);
-
-        activeClient.findLeader();
-        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 5);
-        changingClient.deleteRecords(5);
-        assertThat(clients).filteredOn(KafkaTestClient::isClosed).containsExactly(idleClient);
-
-        scenario.runForMs(5_000);
-        assertThat(clients).filteredOn(KafkaTestClient::isClosed).containsExactly(idleClient, activeClient);
     }
 
     @Test
