@@ -39,3 +39,6 @@ returns. In the other, the controllers and broker 1 are snapshotted at T, broker
 the snapshots start with broker 2. Every running node has the same disk and receives the same messages in both. The first must
 elect leaders, and the second must not. The same holds if brokers 1 and 2 fail at T and are replaced. Both cases are expected failures in
 `RestoredControllersTest`. For the same reason the wait for two silent replicas stays, also on original files.
+
+**An emptied broker** at first counted as an answer, although it can have been the only one that knew of newer members. An independent tester (a model)
+had ten offsets acknowledged twice that way. Such a cluster now needs `cluster recover` (`brokerWithEmptyDiskDoesNotConfirmRestoredControllers`).

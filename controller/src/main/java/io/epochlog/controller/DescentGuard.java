@@ -95,7 +95,11 @@ final class DescentGuard {
             return null;
         }
         Set<Integer> silentIds = new TreeSet<>(listBrokerIdsNotDeclaredLost(image));
-        silentIds.removeAll(reports.selectReports(report -> report.clusterId() == null || report.acceptsImage(image))
+        // An emptied broker can have been the only one that knew of newer members. Without members, no recovery is
+        // possible.
+        boolean acceptsEmptyDisks = image.getHistory().quorum().equals(BrokerQuorum.EMPTY);
+        silentIds.removeAll(reports.selectReports(
+                        report -> (acceptsEmptyDisks && report.clusterId() == null) || report.acceptsImage(image))
                 .keySet());
         reports.listVersion1BrokerIds().forEach(silentIds::remove);
         return silentIds.isEmpty()

@@ -55,6 +55,15 @@ final class RestoredControllersTest {
         scenario.awaitLog("1:[0,10)", A, 3, 4);
     }
 
+    @Test
+    void brokerWithEmptyDiskDoesNotConfirmRestoredControllers() {
+        restoreControllersAndStartLostBrokers(SimulatedDisk::restoreSnapshot);
+        scenario.getNode(A).getDisk().wipe();
+        startNodes(List.of(A));
+
+        assertInactive("brokers [0] may have newer metadata");
+    }
+
     /** Every running node has the same disk as after a power loss at the time of the snapshots, when FA6 requires a leader. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
