@@ -65,6 +65,8 @@ The `leads-*.md` files have the results of earlier leads.
 - librdkafka reported success without an offset for 2 to 4 records per producer under faults, in 4 of 6 runs of 0.3.0 and 0.3.1. Each record was stored once.
 - kafka-ts 1.4.0 stores duplicates under faults on both releases, probably because it resends under a new producer ID. 1.5.0 does not.
 - @platformatic/kafka 1.35 hangs on both releases; 2.20 works. franz-go keeps failing after a topic's recreation.
+- Reproduced, and without a test: KafkaJS cannot describe settings while it cannot reach the lowest live broker, a regression of 98e014e1; a Java admin client that changes one setting again is disconnected by one broker after another.
+- By reading: since 98e014e1, a delayed DeleteTopics of a connected KafkaJS, sarama, aiokafka or kafka-python client can delete a topic that the same client recreated. 0.3.0 refused it.
 - A controller whose name has two addresses, the first dead, does not rejoin.
 - A secure `cluster start` on emptied controllers printed nothing for 100 s. `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
 - Decoy salts change when `__consumer_offsets` is created and in an upgrade, while real salts do not.
