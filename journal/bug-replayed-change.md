@@ -13,5 +13,7 @@ still read the old connection.
 
 **Cost.** None.
 
-**Lead, not run.** The old connection is still read if its controller loses and regains the leadership within 10 s, and the copy arrives before the broker's
-next heartbeat there.
+**After two failovers.** A model found by reading, and the simulator confirmed, that the old connection was still read if its controller lost and regained
+the leadership within 10 s, and the copy arrived before the broker's next heartbeat there. A controller now closes the brokers' connections when it stops
+being active, so a request is executed only in the activation for which it was sent. Brokers reconnect within 300 ms.
+The test is `ChangeOrderTest.ignoresCopyOfResentChangeFromAnEarlierActivationOfTheController`.

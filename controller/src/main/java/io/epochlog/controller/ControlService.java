@@ -79,11 +79,14 @@ final class ControlService {
         }
     }
 
+    /** Closes the links that had a session: a request that one delivers to a later activation could undo later changes. */
     void announceDeactivation() {
         sessionFactory = null;
-        for (Link link : links) {
-            link.session = null;
+        for (Link link : List.copyOf(links)) {
             link.sendStandbyStatus();
+            if (link.session != null) {
+                link.closeConnection();
+            }
         }
     }
 
@@ -241,11 +244,14 @@ final class ControlService {
                     .takeWhile(link -> !link.equals(this))
                     .filter(link -> link.connection.getRemoteNodeId() == connection.getRemoteNodeId())
                     .toList();
-            for (Link link : earlierLinks) {
-                link.connection.close();
-                reports.removeReport(link.connection);
-                links.remove(link);
-            }
+            earlierLinks.forEach(Link::closeConnection);
+        }
+
+        private void closeConnection() {
+            session = null;
+            connection.close();
+            reports.removeReport(connection);
+            links.remove(this);
         }
 
         private void sendChangedEndpoints() {

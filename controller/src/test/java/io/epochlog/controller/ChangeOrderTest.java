@@ -138,6 +138,33 @@ class ChangeOrderTest {
     }
 
     @Test
+    void ignoresCopyOfResentChangeFromAnEarlierActivationOfTheController() {
+        UUID topicId = cluster.createTopic("events", 1);
+        RequestOrigin origin = openConnection();
+        int controllerId = cluster.getActiveId();
+        var network = cluster.simulation.getNetwork();
+        Runnable resumeTask = network.suspendConnections(1, controllerId);
+        // A heartbeat precedes the request.
+        cluster.runForMs(150);
+        isolateActiveController();
+        assertAccepted(origin, createRetentionChange(topicId, 1_000));
+        assertAccepted(origin, createRetentionChange(topicId, -1));
+        while (cluster.getActiveId() != controllerId) {
+            cluster.runForMs(500);
+            isolateActiveController();
+        }
+
+        // The copy arrives before the first heartbeat on the broker's new connection.
+        var _ = network.suspendConnections(1, controllerId);
+        cluster.runForMs(100);
+        resumeTask.run();
+        cluster.runForMs(2_000);
+
+        assertThat(cluster.getImage().findTopic(topicId).config().getRetentionMs())
+                .isEqualTo(-1);
+    }
+
+    @Test
     void recordDeletionsOfManyPartitionsEvictNoOtherChange() {
         UUID largeTopicId = cluster.createTopic("large", 10_000);
         UUID smallTopicId = cluster.createTopic("small", 2);
@@ -183,6 +210,14 @@ class ChangeOrderTest {
 
         assertThat(cluster.getImage().findTopic(topicId).config().getRetentionMs())
                 .isEqualTo(-1);
+    }
+
+    /** Cuts the active controller off from the others until one of them has replaced it. */
+    private void isolateActiveController() {
+        int controllerId = cluster.getActiveId();
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNetwork().partition(controllerId, id));
+        cluster.waitUntil(() -> cluster.getActiveId() >= 0 && !cluster.controllers.get(controllerId).isActive());
+        cluster.simulation.getNetwork().unblockAllLinks();
     }
 
     private RequestOrigin openConnection() {
