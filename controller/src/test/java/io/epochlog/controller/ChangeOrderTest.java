@@ -216,7 +216,8 @@ class ChangeOrderTest {
     private void isolateActiveController() {
         int controllerId = cluster.getActiveId();
         TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNetwork().partition(controllerId, id));
-        cluster.waitUntil(() -> cluster.getActiveId() >= 0 && !cluster.controllers.get(controllerId).isActive());
+        cluster.waitUntil(() -> cluster.getActiveId() >= 0
+                && !cluster.controllers.get(controllerId).isActive());
         cluster.simulation.getNetwork().unblockAllLinks();
     }
 

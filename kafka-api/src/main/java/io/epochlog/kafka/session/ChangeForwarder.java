@@ -18,10 +18,12 @@ import java.util.function.Consumer;
  */
 public final class ChangeForwarder {
     static final long DISCONNECT_WAIT_MS = 2_000;
+    private static final short AIOKAFKA_DELETE_TOPICS_VERSION = 3;
 
     private final Exchange exchange;
     private final Session session;
     private final BrokerContext context;
+    private final int clientTimeoutMs;
     private long deadlineMs;
     private final List<Change> unsentChanges = new ArrayList<>();
     private long checkedImageIndex;
@@ -32,6 +34,7 @@ public final class ChangeForwarder {
     /** A {@code clientTimeoutMs} that is not positive selects the default. */
     public ChangeForwarder(Exchange exchange, int clientTimeoutMs) {
         this.exchange = exchange;
+        this.clientTimeoutMs = clientTimeoutMs;
         session = exchange.getSession();
         context = session.getContext();
         deadlineMs = context.getLoop().getMonotonicMs() + context.selectControllerTimeoutMs(clientTimeoutMs);
@@ -75,8 +78,22 @@ public final class ChangeForwarder {
                         .allMatch(request -> request instanceof ControllerRequest.AlterTopicSettings
                                 || request instanceof ControllerRequest.AlterAcls
                                 || request instanceof ControllerRequest.CreateTopic
-                                || request instanceof ControllerRequest.DeleteTopic
+                                || (request instanceof ControllerRequest.DeleteTopic
+                                        && (mayBeAiokafkaDeletion() || isAwaitedByKafkaPython()))
                                 || request instanceof ControllerRequest.AddPartitions);
+    }
+
+    /**
+     * A delayed deletion would remove a recreated topic. Only aiokafka needs that risk: it sends DeleteTopics to a random broker,
+     * ignores a refusal, and disconnects after a timeout. Other clients send it to the broker that Metadata names.
+     */
+    private boolean mayBeAiokafkaDeletion() {
+        return !session.isLibraryIdentified() && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
+    }
+
+    /** kafka-python sends a request only after the previous response, so this one cannot have timed out yet. */
+    private boolean isAwaitedByKafkaPython() {
+        return session.isKafkaPython() && exchange.getStartMs() - session.getLastAnsweredRequestMs() < clientTimeoutMs;
     }
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */

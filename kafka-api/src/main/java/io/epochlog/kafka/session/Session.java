@@ -70,6 +70,7 @@ public final class Session implements ClientSession {
     private boolean javaClient;
     private boolean librdkafkaClient;
     private boolean saramaClient;
+    private boolean hasSoftwareName;
     private boolean readingPaused;
     private boolean suspended;
     private boolean requestReceived;
@@ -236,7 +237,13 @@ public final class Session implements ClientSession {
         return String.valueOf(clientId).startsWith("kafka-python");
     }
 
+    /** Returns whether ApiVersions or a default client ID has named a library other than aiokafka, which sends no name. */
+    boolean isLibraryIdentified() {
+        return hasSoftwareName || isSaramaClient() || isKafkaPython();
+    }
+
     public void setClientSoftwareName(String name) {
+        hasSoftwareName = !name.isEmpty();
         saramaClient = name.equals("sarama");
         retryTimestamps.setSoftwareName(name);
         librdkafkaClient = name.contains("rdkafka") || name.startsWith("confluent-kafka");

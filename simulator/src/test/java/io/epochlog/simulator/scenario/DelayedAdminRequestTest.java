@@ -136,15 +136,9 @@ final class DelayedAdminRequestTest {
     void clientThatPicksAnyConnectionRecreatesAndAltersItsTopic() {
         List<KafkaTestClient> connections =
                 IntStream.of(A, B, C).mapToObj(scenario::connectClient).toList();
-        var creation = new CreateTopicsRequestData();
-        creation.topics()
-                .add(new CreateTopicsRequestData.CreatableTopic()
-                        .setName(Scenario.TOPIC_NAME)
-                        .setNumPartitions(1)
-                        .setReplicationFactor((short) 3));
         List<ApiMessage> requests = List.of(
                 new DeleteTopicsRequestData().setTopicNames(List.of(Scenario.TOPIC_NAME)),
-                creation,
+                createTopicCreation(),
                 createRetentionChange("5000"),
                 createRetentionChange("6000"));
 
@@ -156,6 +150,35 @@ final class DelayedAdminRequestTest {
         assertThat(connections).noneMatch(KafkaTestClient::isClosed);
         assertThat(scenario.getImage().findTopic(Scenario.TOPIC_NAME).config().getRetentionMs())
                 .isEqualTo(6_000);
+    }
+
+    /** The first row is KafkaJS, which sends no software name. */
+    @ParameterizedTest
+    @CsvSource({"billing, , 1", "sarama, , 3", "billing, sarama, 3", "kafka-python-2.3.0, , 3", "billing, kgo, 4"})
+    void delayedDeletionKeepsTopicThatTheSameClientRecreated(String clientId, String softwareName, int version) {
+        assertThat(deleteRecreatedTopicOverOlderConnection(clientId, softwareName, version, 1_000))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"aiokafka-0.10.0", "billing"})
+    void aiokafkaDeletesItsRecreatedTopicOverAnOlderConnection(String clientId) {
+        assertThat(deleteRecreatedTopicOverOlderConnection(clientId, null, 3, 1_000))
+                .isTrue();
+    }
+
+    @Test
+    void kafkaPythonDeletesItsRecreatedTopicIfTheRequestCannotHaveTimedOut() {
+        assertThat(deleteRecreatedTopicOverOlderConnection("kafka-python-2.3.0", null, 3, 30_000))
+                .isTrue();
+    }
+
+    /** The brokers receive the same as in {@link #aiokafkaDeletesItsRecreatedTopicOverAnOlderConnection}. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void delayedDeletionKeepsTopicThatAiokafkaRecreated() {
+        assertThat(deleteRecreatedTopicOverOlderConnection("aiokafka-0.10.0", null, 3, 1_000))
+                .isFalse();
     }
 
     @Test
@@ -345,6 +368,40 @@ final class DelayedAdminRequestTest {
         return client.fetchGroupOffset();
     }
 
+    /** Returns whether the recreated topic was deleted. */
+    private boolean deleteRecreatedTopicOverOlderConnection(
+            String clientId, String softwareName, int version, int timeoutMs) {
+        Session olderSession = (Session) scenario.getBroker(A).node().openSession(new RecordingConnection());
+        ClientSession newerSession = scenario.getBroker(A).node().openSession(new RecordingConnection());
+        if (softwareName != null) {
+            olderSession.setClientSoftwareName(softwareName);
+        }
+        ApiMessage deletion = new DeleteTopicsRequestData()
+                .setTopicNames(List.of(Scenario.TOPIC_NAME))
+                .setTimeoutMs(timeoutMs);
+        for (ApiMessage request : List.of(deletion, createTopicCreation())) {
+            enqueueRequest(newerSession, request, 2, clientId);
+            scenario.runForMs(1_000);
+        }
+        Invariants.checkState(
+                !scenario.getImage().findTopic(Scenario.TOPIC_NAME).id().equals(Scenario.TOPIC_ID),
+                "the topic was not recreated");
+
+        enqueueRequest(olderSession, deletion, version, clientId);
+        scenario.runForMs(5_000);
+        return scenario.getImage().findTopic(Scenario.TOPIC_NAME) == null;
+    }
+
+    private static CreateTopicsRequestData createTopicCreation() {
+        var creation = new CreateTopicsRequestData();
+        creation.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName(Scenario.TOPIC_NAME)
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) 3));
+        return creation;
+    }
+
     /** Returns the resulting {@code retention.ms}. */
     private long sendSettingOverOlderConnection(long disconnectDelayMs) {
         ClientSession olderSession = scenario.getBroker(A).node().openSession(new RecordingConnection());
@@ -375,10 +432,14 @@ final class DelayedAdminRequestTest {
     }
 
     private void enqueueAsKafkaPython(ClientSession session, ApiMessage request) {
+        enqueueRequest(session, request, 2, "kafka-python-2.3.0");
+    }
+
+    private void enqueueRequest(ClientSession session, ApiMessage request, int version, String clientId) {
         scenario.getBroker(A)
                 .runtime()
                 .loop()
-                .execute(session.decodeRequest(EncodedRequest.encodeRequest(request, 2, "kafka-python-2.3.0", 0)
+                .execute(session.decodeRequest(EncodedRequest.encodeRequest(request, version, clientId, 0)
                         .payload()));
     }
 
