@@ -6,6 +6,7 @@
 - **Without epochs:** On 0.3.0, kafka-python, aiokafka, KafkaJS, kcat with librdkafka 2.0.2, and a Java KIP-848 consumer with manual commits each skipped 100 of 300 records, in 16 of 16 cases. The coordinator now compares the topic's ID with the one that the member was assigned, which a classic group's record stores. All 16 cases then received all 300.
 - **Rejected designs:** A refusal alone leaves the consumer fetching at its old position, so the group also rebalances. That alone would skip under `auto.offset.reset=latest`, so offset 0 is stored. A rebalance at every recreation would disturb clients that validate epochs.
 - **Regression:** An independent tester (a model) showed that KafkaJS then skipped the writes of that rebalance. It had committed offset -1, which counted as an offset. A negative offset now counts as none.
-- **Open:** the commit of a consumer without membership is byte for byte an operator's reset on the new topic, and its Fetch that of a consumer that has sought there (`KnownGroupIssuesTest.refusesPositionWithoutEpochInDeletedTopic`). No response makes it drop the position. Refusing by the connection's age would also refuse, for as long as it runs, a consumer that has correctly reset its position. A cooperative member without epochs that passes through a rebalance before its next commit is not detected either (`RecreatedTopicTest`); no fix was attempted.
+- **Cooperative members:** They keep their positions through a rebalance, whose generation has the new topic's ID. On 0.3.1, kcat skipped 400 of 1,240 records when a second member joined, and now skips none. The group's record lists the partitions that every JoinGroup since the deletion has reported as owned (`RetainedPartitions`). One mark per topic would not do: two members would lose their partitions in turn, indefinitely. A refused member's heartbeats fail too until it rejoins, so a client that ignores the commit's error cannot be refused indefinitely. The list does not survive a migration between group protocols, and other assignors get none, since an eager member may report partitions whose positions it has dropped.
+- **Open:** the commit of a consumer without membership is byte for byte an operator's reset on the new topic, and its Fetch that of a consumer that has sought there (`KnownGroupIssuesTest.refusesPositionWithoutEpochInDeletedTopic`). No response makes it drop the position. Refusing by the connection's age would also refuse, for as long as it runs, a consumer that has correctly reset its position.
 - **Test:** `CommittedOffsetsTest.refusesPositionInDeletedTopicOfSameName`, `TopicFirstEpochTest`, `RecreatedTopicTest`.
 - **Cost:** A metadata field of feature version 3. A client that sends a made-up epoch, such as 0, is refused on topics created after any deletion. A tagged field in the classic group record. Records that were fetched before the refused commit are delivered again, as in 7 of the 16 cases.

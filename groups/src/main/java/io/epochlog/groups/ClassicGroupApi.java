@@ -111,13 +111,8 @@ final class ClassicGroupApi {
         submitRequest(
                 request.groupId(),
                 new PendingRequest<HeartbeatResponseData>(
-                        (shard, reply) -> reply.complete(shard.callGroup(
-                                request.groupId(),
-                                machine -> machine.applyResult(machine.getStateMachine()
-                                        .classicGroupHeartbeat(
-                                                context,
-                                                request.setGenerationId(
-                                                        machine.translateGeneration(request.generationId())))))),
+                        (shard, reply) -> reply.complete(
+                                shard.callGroup(request.groupId(), machine -> runHeartbeat(machine, context, request))),
                         error -> new HeartbeatResponseData().setErrorCode(replaceLoadError(error, Errors.NONE)),
                         callback::accept));
     }
@@ -179,6 +174,7 @@ final class ClassicGroupApi {
         machine.applyResult(result);
         if (machine.findGroup() instanceof ClassicGroup group) {
             machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
+            machine.getRetainedPartitions().recordJoin(request.memberId());
             if (replacedProtocols != null && request.memberId().isEmpty()) {
                 machine.recordDepartures();
                 if (reply.isDone() && reply.join().errorCode() == Errors.NONE.code()) {
@@ -259,6 +255,16 @@ final class ClassicGroupApi {
         }
         request.setGenerationId(machine.translateGeneration(request.generationId()));
         machine.applyResult(machine.getStateMachine().classicGroupSync(context, request, reply));
+    }
+
+    private static HeartbeatResponseData runHeartbeat(
+            GroupMachine machine, RequestContext context, HeartbeatRequestData request) {
+        request.setGenerationId(machine.translateGeneration(request.generationId()));
+        HeartbeatResponseData response =
+                machine.applyResult(machine.getStateMachine().classicGroupHeartbeat(context, request));
+        return machine.getRetainedPartitions().isMemberFenced(request.memberId())
+                ? response.setErrorCode(Errors.ILLEGAL_GENERATION.code())
+                : response;
     }
 
     private static LeaveGroupResponseData runLeave(

@@ -46,9 +46,11 @@ final class GenerationTopicIds {
             return record;
         }
         if (generationId != group.generationId()) {
+            machine.getRetainedPartitions().startGeneration(value, this::isTopicDeleted);
             startGeneration(group);
         }
         value.unknownTaggedFields().add(new RawTaggedField(TAG, encodeTopicIds()));
+        machine.getRetainedPartitions().addField(value);
         return CoordinatorRecord.record(record.key(), new ApiMessageAndVersion(value, FIRST_VERSION_WITH_TAGS));
     }
 
@@ -59,7 +61,13 @@ final class GenerationTopicIds {
             value.unknownTaggedFields().stream()
                     .filter(field -> field.tag() == TAG)
                     .forEach(field -> decodeTopicIds(field.data()));
+            machine.getRetainedPartitions().loadField(value);
         }
+    }
+
+    private boolean isTopicDeleted(String topicName) {
+        Uuid topicId = topicIdsByName.get(topicName);
+        return topicId != null && machine.getTopics().isTopicDeleted(topicId);
     }
 
     private void startGeneration(ClassicGroup group) {

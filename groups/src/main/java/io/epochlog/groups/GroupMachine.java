@@ -44,6 +44,7 @@ final class GroupMachine {
     private final ClassicMembership classicMembership;
     private final AssignmentAcknowledgements acknowledgements;
     private final GenerationTopicIds generationTopicIds = new GenerationTopicIds(this);
+    private final RetainedPartitions retainedPartitions = new RetainedPartitions();
     private final SilentMembers silentMembers;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
@@ -243,6 +244,10 @@ final class GroupMachine {
         return generationTopicIds;
     }
 
+    RetainedPartitions getRetainedPartitions() {
+        return retainedPartitions;
+    }
+
     SilentMembers getSilentMembers() {
         return silentMembers;
     }
@@ -290,6 +295,7 @@ final class GroupMachine {
                                         : 0),
                         0)
                 + regexes.getHeapBytes()
+                + retainedPartitions.getHeapBytes()
                 + (findGroup() instanceof ConsumerGroup group
                         ? (long) SUBSCRIBED_TOPIC_BYTES
                                 * group.subscribedTopicNames().size()

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,12 +30,26 @@ record RecreatedTopicGuard(
         ConsumerGroupMember member = machine.findConsumerMember(memberId);
         if (member != null && mayOwnPredecessor(member, commit.topicId())) {
             refuseUnprovenPositions(
-                    commit, member.useClassicProtocol() ? Errors.REBALANCE_IN_PROGRESS : Errors.OFFSET_OUT_OF_RANGE);
-        } else if (machine.findGroup() instanceof ClassicGroup group
-                && group.hasMember(memberId)
-                && machine.getGenerationTopicIds().isRecreated(commit.topicName(), commit.topicId())
-                && refuseUnprovenPositions(commit, selectError(group))) {
+                    commit,
+                    _ -> true,
+                    member.useClassicProtocol() ? Errors.REBALANCE_IN_PROGRESS : Errors.OFFSET_OUT_OF_RANGE);
+        } else if (machine.findGroup() instanceof ClassicGroup group && group.hasMember(memberId)) {
+            checkClassicCommit(group, commit);
+        }
+    }
+
+    private void checkClassicCommit(ClassicGroup group, OffsetChange commit) {
+        boolean isRecreated = machine.getGenerationTopicIds().isRecreated(commit.topicName(), commit.topicId());
+        RetainedPartitions retained = machine.getRetainedPartitions();
+        Errors error = selectError(group);
+        if (refuseUnprovenPositions(
+                commit,
+                entry -> isRecreated || retained.containsPartition(commit.topicName(), entry.partitionIndex()),
+                error)) {
             addStartOffsets(commit);
+            if (error == Errors.ILLEGAL_GENERATION) {
+                retained.fenceMember(memberId);
+            }
             if (group.isInState(ClassicGroupState.STABLE)) {
                 machine.startRebalance(group, "an assigned topic was recreated");
             }
@@ -60,14 +75,19 @@ record RecreatedTopicGuard(
      * Returns whether any was refused. A stored epoch shows that the partition's consumer has noticed the recreation. A topic
      * that was recreated below feature version 3 has no first epoch to compare with.
      */
-    private boolean refuseUnprovenPositions(OffsetChange commit, Errors error) {
+    private boolean refuseUnprovenPositions(OffsetChange commit, Predicate<CommittedOffset> mayBeStale, Errors error) {
+        List<CommittedOffset> candidates =
+                commit.offsets().stream().filter(mayBeStale).toList();
+        if (candidates.isEmpty()) {
+            return false;
+        }
         TopicCatalog topics = machine.getTopics();
         boolean hasFirstEpoch =
                 topics.getFirstEpoch(topics.topicMetadata(commit.topicId()).orElseThrow()) > 0;
         Map<Integer, CommittedOffset> stored = findStoredOffsets(
                 commit,
                 commit.offsets().stream().map(CommittedOffset::partitionIndex).toList());
-        Set<Integer> refusedIndexes = commit.offsets().stream()
+        Set<Integer> refusedIndexes = candidates.stream()
                 .filter(entry -> entry.offset() > 0)
                 .filter(entry -> !hasFirstEpoch
                         || (entry.leaderEpoch() < 0

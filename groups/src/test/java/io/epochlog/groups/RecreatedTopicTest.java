@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.TopicConfig;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Commits of members whose assignment precedes the recreation of their topic. */
 class RecreatedTopicTest {
@@ -55,17 +55,56 @@ class RecreatedTopicTest {
         assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
     }
 
-    /** A cooperative member keeps its positions through a rebalance. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void refusesPositionOfCooperativeMemberThatRebalancedAfterRecreation() {
-        member.syncProtocolName = "cooperative-sticky";
-        member.protocolNames = List.of(member.syncProtocolName);
-        fixture.awaitResponse(member.joinAndSync());
+    /** A cooperative member keeps the positions of the partitions that its JoinGroup reports as owned. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesPositionOfCooperativeMemberThatRebalancedAfterRecreation(boolean coordinatorRestarts) {
+        joinCooperatively();
         recreateTopic(FIRST_EPOCH);
-        fixture.awaitResponse(member.joinAndSync());
+        for (int rebalanceCount = 0; rebalanceCount < 2; rebalanceCount++) {
+            joinCooperatively(0);
+            if (coordinatorRestarts) {
+                fixture.restartBroker();
+            }
+        }
 
         assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+
+        joinCooperatively();
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        joinCooperatively(0);
+        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesPositionOfCooperativeMemberThatRebalancedWhileTopicWasAbsent() {
+        joinCooperatively();
+        fixture.deleteTopic("events");
+        joinCooperatively(0);
+        fixture.createTopic("events", 2);
+
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    }
+
+    @Test
+    void acceptsPositionInReassignedPartitionWhileAnotherIsRetained() {
+        joinCooperatively();
+        recreateTopic(FIRST_EPOCH);
+        joinCooperatively(1);
+
+        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void acceptsRetainedPositionWithEpochOfNewTopic() {
+        joinCooperatively();
+        recreateTopic(FIRST_EPOCH);
+        joinCooperatively(0);
+
+        assertThat(commitAsMember(5, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -136,6 +175,15 @@ class RecreatedTopicTest {
         assertThat(commitAsMember(-1, NO_EPOCH)).isEqualTo(Errors.NONE);
         assertThat(commitAsMember(114, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
         assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+    }
+
+    private void joinCooperatively(int... ownedIndexes) {
+        member.syncProtocolName = "cooperative-sticky";
+        member.protocolNames = List.of(member.syncProtocolName);
+        member.ownedPartitions = Arrays.stream(ownedIndexes)
+                .mapToObj(index -> new TopicPartition("events", index))
+                .toList();
+        fixture.awaitResponse(member.joinAndSync());
     }
 
     private void recreateTopic(int firstEpoch) {
