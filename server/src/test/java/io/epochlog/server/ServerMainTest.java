@@ -1,7 +1,9 @@
 package io.epochlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.server.disk.FileDisk;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -69,6 +71,20 @@ class ServerMainTest {
         assertThat(readOutputAtExit(startBroker(findFreePort()), 2))
                 .containsExactly(
                         "epochlog: data.directory=" + directory.resolve("data") + " is in use by another process");
+    }
+
+    @Test
+    void keepsItsDirectoryLockedAfterTheLockFileIsDeleted() throws Exception {
+        Process broker = startBroker(findFreePort());
+        waitForLine(broker, "Listening for clients");
+        Path dataDirectory = directory.resolve("data");
+        Files.delete(dataDirectory.resolve(FileDisk.LOCK_FILE));
+
+        assertThatThrownBy(() -> FileDisk.lockDirectory(dataDirectory).close())
+                .hasMessageContaining("is in use by another process");
+
+        broker.destroyForcibly().waitFor();
+        FileDisk.lockDirectory(dataDirectory).close();
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.runtime.disk.FileTimes;
+import io.epochlog.server.os.DirectoryLock;
 import io.epochlog.server.os.Linux;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,13 +43,15 @@ public final class FileDisk implements Disk, Closeable {
     private final FileStore fileStore;
     private final long blockSize;
     private final FileChannel lockChannel;
+    private final DirectoryLock directoryLock;
     private final ReadRetrier retrier = new ReadRetrier();
 
-    private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel) throws IOException {
+    private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel, DirectoryLock directoryLock) throws IOException {
         blockSize = fileStore.getBlockSize();
         this.root = root;
         this.fileStore = fileStore;
         this.lockChannel = lockChannel;
+        this.directoryLock = directoryLock;
     }
 
     /** Creates {@code directory} if it is absent, and locks it. The kernel releases the lock when the process ends. */
@@ -58,11 +61,13 @@ public final class FileDisk implements Disk, Closeable {
             createDurably(root);
             FileStore fileStore = Files.getFileStore(root);
             FileChannel lockChannel = openChannel(root.resolve(LOCK_FILE));
-            if (!tryLock(lockChannel)) {
+            // Releases up to 0.3.1 lock only the file, which another program can delete.
+            DirectoryLock directoryLock = tryLock(lockChannel) ? DirectoryLock.tryLock(root) : null;
+            if (directoryLock == null) {
                 lockChannel.close();
                 throw new OperatorException("data.directory=" + root + " is in use by another process");
             }
-            return new FileDisk(root, fileStore, lockChannel);
+            return new FileDisk(root, fileStore, lockChannel, directoryLock);
         } catch (IOException failure) {
             throw new OperatorException("data.directory=" + root + " is not a writable directory: " + failure, failure);
         }
@@ -222,6 +227,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public void close() throws IOException {
+        directoryLock.close();
         lockChannel.close();
     }
 

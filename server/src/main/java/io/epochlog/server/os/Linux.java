@@ -79,7 +79,7 @@ public final class Linux {
             int descriptor = (int) invokeFunction(OPEN, arena.allocateFrom(file.toString()), O_WRONLY_CLOEXEC);
             if (descriptor >= 0) {
                 invokeFunction(FALLOCATE, descriptor, mode, position, length);
-                invokeFunction(CLOSE, descriptor);
+                closeDescriptor(descriptor);
             }
         }
     }
@@ -105,12 +105,16 @@ public final class Linux {
                 .asByteBuffer();
     }
 
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    static void closeDescriptor(int descriptor) {
+        invokeFunction(CLOSE, descriptor);
     }
 
-    private static Object invokeFunction(MethodHandle function, Object... arguments) {
+    static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+    }
+
+    static Object invokeFunction(MethodHandle function, Object... arguments) {
         try {
             return function.invokeWithArguments(arguments);
         } catch (Throwable failure) {
