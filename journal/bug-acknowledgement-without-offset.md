@@ -12,3 +12,20 @@ delay failovers. Errors of validation, such as a wrong CRC, are not covered.
 `ProducerErrorTest` requires exact offsets again.
 
 **Cost.** Up to four more retries per producer and error, and a map lookup per batch for 30 s after any retriable error.
+
+## The fix provoked it after leadership returned
+
+**Found by** an independent tester (a model): 2 to 4 records per producer had no offset, in 4 of 6 runs of 0.3.0 and 0.3.1. Each was stored once,
+and no reported offset was wrong.
+
+**Cause.** librdkafka's debug log showed four `NOT_ENOUGH_REPLICAS_AFTER_APPEND`, one success, and then `rd_kafka_dr_implicit_ack`. A broker
+had refused a batch during a leader move, the client had retried it elsewhere, and leadership returned within 30 s. `RetryOrder` still awaited
+that retry, so it failed four of the next five batches and then reached its limit.
+
+**Fix.** Only a batch that continues the connection's sequences inherits an error. If the producer sent nothing new elsewhere, the old error still
+applies, so librdkafka, which always retries, has no limit of four. Reading showed two more ways to end the errors early, which are closed: the
+30 s now count from the last error, and a commit that completes after a later batch's refusal no longer counts as its retry.
+
+**Tests.** `ProducerSequenceTest.acknowledgesNoBatchBehindAnErrorAfterLeadershipReturns`, the two after it, and `RetryOrderTest`.
+
+**Cost.** One counter increment per batch. A librdkafka client whose `client.software.name` is not recognized keeps the limit.

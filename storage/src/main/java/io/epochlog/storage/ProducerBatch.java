@@ -28,7 +28,7 @@ public record ProducerBatch(short epoch, int firstSequence, int recordCount, lon
     }
 
     /** Returns the distance from the first sequence to {@code sequence}, negative for the preceding 2^30 sequences. */
-    int getIndex(int sequence) {
+    public int getIndex(int sequence) {
         return ((sequence - firstSequence) << 1) >> 1;
     }
 

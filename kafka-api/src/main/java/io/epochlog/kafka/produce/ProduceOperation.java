@@ -151,7 +151,9 @@ final class ProduceOperation implements ResponseFrame {
         private long producerId;
         private short producerEpoch;
         private int firstSequence;
+        private int recordCount;
         private long connectionId;
+        private long arrivalIndex;
 
         void resetResult(TopicKey key, int index) {
             topicKey = key;
@@ -184,6 +186,8 @@ final class ProduceOperation implements ResponseFrame {
             producerId = BatchHeader.getProducerId(batch, batch.position());
             firstSequence = BatchHeader.getFirstSequence(batch, batch.position());
             producerEpoch = BatchHeader.getProducerEpoch(batch, batch.position());
+            recordCount = BatchHeader.getOffsetCount(batch, batch.position());
+            arrivalIndex = retryOrder.allocateArrivalIndex();
             connectionId = getExchange().getSession().getConnectionId();
             PartitionLeader servingLeader = topics.findServingLeader(entry, partitionIndex);
             if (servingLeader == null) {
@@ -239,8 +243,9 @@ final class ProduceOperation implements ResponseFrame {
             PartitionId partitionId = new PartitionId(targetTopic.id(), partitionIndex);
             boolean followsRetry = retryOrder.recordResult(
                     new RetryOrder.Key(connectionId, partitionId, producerId),
-                    new ProducerBatch(producerEpoch, firstSequence, 0, -1),
-                    retriable);
+                    new RetryOrder.Attempt(arrivalIndex, new ProducerBatch(producerEpoch, firstSequence, recordCount, -1)),
+                    retriable,
+                    getExchange().getSession().isLibrdkafkaClient());
             return followsRetry && !retriable ? AppendResult.Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND : status;
         }
 

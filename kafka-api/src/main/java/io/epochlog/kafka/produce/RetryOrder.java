@@ -25,6 +25,8 @@ final class RetryOrder {
     /** Oldest first. */
     private final SequencedMap<Key, PendingRetry> retries = new LinkedHashMap<>();
 
+    private long nextArrivalIndex;
+
     /** Comparable, which keeps the map fast when a client chooses colliding producer IDs. */
     record Key(long connectionId, PartitionId partitionId, long producerId) implements Comparable<Key> {
         private static final Comparator<Key> ORDER = Comparator.comparingLong(Key::producerId)
@@ -38,7 +40,10 @@ final class RetryOrder {
         }
     }
 
-    private record PendingRetry(long errorTimeMs, ProducerBatch lastBatch, int laterResultCount) {}
+    record Attempt(long arrivalIndex, ProducerBatch batch) {}
+
+    /** The failed batches from {@code firstArrivalIndex} to {@code lastAttempt}. */
+    private record PendingRetry(long errorTimeMs, long firstArrivalIndex, Attempt lastAttempt, int laterResultCount) {}
 
     RetryOrder(EventLoop loop) {
         this.loop = loop;
@@ -48,8 +53,18 @@ final class RetryOrder {
         return retries.isEmpty();
     }
 
-    /** Notes the result of {@code batch}, and returns whether an earlier batch must be retried before it. */
-    boolean recordResult(Key key, ProducerBatch batch, boolean retriable) {
+    /** Returns a number above those of all batches that arrived earlier. */
+    long allocateArrivalIndex() {
+        return nextArrivalIndex++;
+    }
+
+    /**
+     * Notes the result of {@code attempt}, and returns whether an earlier batch must be retried before it.
+     *
+     * @param retryGuaranteed whether the client is known to retry, so that its errors need no limit. A limit can end within its
+     *     batches in flight, because it may have retried the first failed batch at another broker.
+     */
+    boolean recordResult(Key key, Attempt attempt, boolean retriable, boolean retryGuaranteed) {
         long nowMs = loop.getMonotonicMs();
         while (retries.size() >= MAX_ENTRY_COUNT
                 || (!retries.isEmpty()
@@ -57,17 +72,35 @@ final class RetryOrder {
             retries.pollFirstEntry();
         }
         PendingRetry retry = retries.get(key);
+        long arrivalIndex = attempt.arrivalIndex();
+        // A later batch was refused while this one waited for its commit, and is still to be retried.
+        if (retry != null && arrivalIndex < retry.lastAttempt().arrivalIndex()) {
+            if (retriable && arrivalIndex < retry.firstArrivalIndex()) {
+                retries.put(
+                        key,
+                        new PendingRetry(retry.errorTimeMs(), arrivalIndex, retry.lastAttempt(), retry.laterResultCount()));
+            }
+            return arrivalIndex > retry.firstArrivalIndex();
+        }
         if (retry != null
-                && retry.laterResultCount() < MAX_REPLACED_RESULT_COUNT
-                && batch.epoch() == retry.lastBatch().epoch()
-                && batch.compareStart(retry.lastBatch()) > 0) {
-            retries.put(key, new PendingRetry(retry.errorTimeMs(), batch, retry.laterResultCount() + 1));
+                && (retryGuaranteed || retry.laterResultCount() < MAX_REPLACED_RESULT_COUNT)
+                && isSuccessor(attempt.batch(), retry.lastAttempt().batch(), retriable)) {
+            retries.putLast(key, new PendingRetry(nowMs, retry.firstArrivalIndex(), attempt, retry.laterResultCount() + 1));
             return true;
         }
         retries.remove(key);
         if (retriable) {
-            retries.put(key, new PendingRetry(nowMs, batch, 0));
+            retries.put(key, new PendingRetry(nowMs, arrivalIndex, attempt, 0));
         }
         return false;
+    }
+
+    /**
+     * After a gap in a connection's sequences, the client has continued at another broker or given up a batch. Only a {@code
+     * retriable} result can precede those of the batches in the gap.
+     */
+    private static boolean isSuccessor(ProducerBatch batch, ProducerBatch previous, boolean retriable) {
+        int sequenceDistance = previous.getIndex(batch.firstSequence());
+        return batch.epoch() == previous.epoch() && sequenceDistance > 0 && (retriable || sequenceDistance <= previous.recordCount());
     }
 }
