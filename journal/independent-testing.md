@@ -62,7 +62,6 @@ An independent reader judged the [changed tests](changed-tests.md).
 
 The `leads-*.md` files have the results of earlier leads.
 
-- kafka-ts 1.4.0 stores duplicates under faults on both releases, probably because it resends under a new producer ID. 1.5.0 does not.
 - @platformatic/kafka 1.35 hangs on both releases; 2.20 works. franz-go keeps failing after a topic's recreation.
 - Reproduced, and without a test: KafkaJS cannot describe settings while it cannot reach the lowest live broker, a regression of 98e014e1; a Java admin client that changes one setting again is disconnected by one broker after another.
 - By reading: since 98e014e1, a delayed DeleteTopics of a connected KafkaJS, sarama, aiokafka or kafka-python client can delete a topic that the same client recreated. 0.3.0 refused it.

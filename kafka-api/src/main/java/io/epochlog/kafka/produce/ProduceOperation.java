@@ -243,7 +243,8 @@ final class ProduceOperation implements ResponseFrame {
             PartitionId partitionId = new PartitionId(targetTopic.id(), partitionIndex);
             boolean followsRetry = retryOrder.recordResult(
                     new RetryOrder.Key(connectionId, partitionId, producerId),
-                    new RetryOrder.Attempt(arrivalIndex, new ProducerBatch(producerEpoch, firstSequence, recordCount, -1)),
+                    new RetryOrder.Attempt(
+                            arrivalIndex, new ProducerBatch(producerEpoch, firstSequence, recordCount, -1)),
                     retriable,
                     getExchange().getSession().isLibrdkafkaClient());
             return followsRetry && !retriable ? AppendResult.Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND : status;

@@ -78,14 +78,16 @@ final class RetryOrder {
             if (retriable && arrivalIndex < retry.firstArrivalIndex()) {
                 retries.put(
                         key,
-                        new PendingRetry(retry.errorTimeMs(), arrivalIndex, retry.lastAttempt(), retry.laterResultCount()));
+                        new PendingRetry(
+                                retry.errorTimeMs(), arrivalIndex, retry.lastAttempt(), retry.laterResultCount()));
             }
             return arrivalIndex > retry.firstArrivalIndex();
         }
         if (retry != null
                 && (retryGuaranteed || retry.laterResultCount() < MAX_REPLACED_RESULT_COUNT)
                 && isSuccessor(attempt.batch(), retry.lastAttempt().batch(), retriable)) {
-            retries.putLast(key, new PendingRetry(nowMs, retry.firstArrivalIndex(), attempt, retry.laterResultCount() + 1));
+            retries.putLast(
+                    key, new PendingRetry(nowMs, retry.firstArrivalIndex(), attempt, retry.laterResultCount() + 1));
             return true;
         }
         retries.remove(key);
@@ -101,6 +103,8 @@ final class RetryOrder {
      */
     private static boolean isSuccessor(ProducerBatch batch, ProducerBatch previous, boolean retriable) {
         int sequenceDistance = previous.getIndex(batch.firstSequence());
-        return batch.epoch() == previous.epoch() && sequenceDistance > 0 && (retriable || sequenceDistance <= previous.recordCount());
+        return batch.epoch() == previous.epoch()
+                && sequenceDistance > 0
+                && (retriable || sequenceDistance <= previous.recordCount());
     }
 }

@@ -8,6 +8,7 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.List;
 import java.util.Random;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -275,6 +276,32 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         reconnectClient();
         timestampMs++;
         sendBatch(1, 0, "a");
+        cluster.simulation.runForMs(1_000);
+        assertThat(readValues()).isEqualTo("a");
+    }
+
+    /** kafka-ts 1.4.0 retries in this way after a connection error, and another producer sends the same for an equal record. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void storesRetryUnderNewProducerIdOnce() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            reconnectAsSoftware("kafka-ts");
+            produceBatch(MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, PRODUCER_ID + attempt, (short) 0, 0, new SimpleRecord(timestampMs++, new byte[] {
+                        'a'
+                    })));
+        }
+        assertThat(getLog().getLogEndOffset()).isEqualTo(1);
+    }
+
+    /** KafkaJS retries in this way after another broker's error, and sends the same requests for a new, equal record. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void storesRetryUnderNextSequenceOnce() {
+        sendKafkaJsBatch(0, "a");
+        cluster.simulation.runForMs(1_000);
+        timestampMs++;
+        sendKafkaJsBatch(1, "a");
         cluster.simulation.runForMs(1_000);
         assertThat(readValues()).isEqualTo("a");
     }

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /** A leader refuses a batch at once but acknowledges it after the commit, so results are not in arrival order. */
 class RetryOrderTest {
-    private final RetryOrder order = new RetryOrder(new Simulation(1).getNode(1).start().loop());
+    private final RetryOrder order =
+            new RetryOrder(new Simulation(1).getNode(1).start().loop());
     private final RetryOrder.Key key = new RetryOrder.Key(1, new PartitionId(new UUID(1, 1), 0), 77);
 
     @Test
@@ -36,6 +37,7 @@ class RetryOrderTest {
     }
 
     private boolean recordResult(int sequence, boolean retriable) {
-        return order.recordResult(key, new RetryOrder.Attempt(sequence, new ProducerBatch((short) 0, sequence, 1, -1)), retriable, false);
+        return order.recordResult(
+                key, new RetryOrder.Attempt(sequence, new ProducerBatch((short) 0, sequence, 1, -1)), retriable, false);
     }
 }

@@ -46,7 +46,8 @@ public final class FileDisk implements Disk, Closeable {
     private final DirectoryLock directoryLock;
     private final ReadRetrier retrier = new ReadRetrier();
 
-    private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel, DirectoryLock directoryLock) throws IOException {
+    private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel, DirectoryLock directoryLock)
+            throws IOException {
         blockSize = fileStore.getBlockSize();
         this.root = root;
         this.fileStore = fileStore;
