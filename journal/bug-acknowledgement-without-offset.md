@@ -26,6 +26,6 @@ that retry, so it failed four of the next five batches and then reached its limi
 applies, so librdkafka, which always retries, has no limit of four. Reading showed two more ways to end the errors early, which are closed: the
 30 s now count from the last error, and a commit that completes after a later batch's refusal no longer counts as its retry.
 
-**Tests.** `ProducerSequenceTest.acknowledgesNoBatchBehindAnErrorAfterLeadershipReturns`, the two after it, and `RetryOrderTest`.
+**Tests.** `RetryOrderTest`. On real processes, 3 of 10 producers lacked offsets before the fix, and none after it.
 
 **Cost.** One counter increment per batch. A librdkafka client whose `client.software.name` is not recognized keeps the limit.

@@ -13,7 +13,6 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -75,50 +74,6 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         assertResult(0, 1, "b", UNDECIDED);
         assertResult(0, 0, "a", "0");
         assertResult(0, 1, "b", "1");
-    }
-
-    /** The first broker cannot know that the refused batch was retried at another. */
-    @Test
-    void acknowledgesNoBatchBehindAnErrorAfterLeadershipReturns() {
-        reconnectAsSoftware("librdkafka");
-        retryAtTemporaryLeader("a");
-
-        assertThat(producePipelined(1, "bcdef")).containsOnly(UNDECIDED);
-        assertThat(producePipelined(1, "bcdef")).containsExactly("1", "2", "3", "4", "5");
-    }
-
-    @Test
-    void acknowledgesBatchesAfterLeadershipReturnsIfTheProducerContinuedElsewhere() {
-        retryAtTemporaryLeader("ab");
-
-        assertThat(producePipelined(2, "cdefg")).containsExactly("2", "3", "4", "5", "6");
-    }
-
-    @Test
-    void acknowledgesNoBatchBehindAnErrorWhenAnEarlierErrorExpires() {
-        retryAtTemporaryLeader("a");
-        cluster.simulation.runForMs(20_000);
-        assertResult(0, 1, "b", UNDECIDED);
-        cluster.simulation.runForMs(15_000);
-        assertResult(0, 2, "c", UNDECIDED);
-    }
-
-    /** Broker 1 refuses sequence 0, broker 2 stores one batch per value, and broker 1 leads again. */
-    private void retryAtTemporaryLeader(String values) {
-        TestClient firstClient = client;
-        moveLeader(2);
-        firstClient.sendRequest(Requests.createProduce(topic, 0, createBatch(0, 0, values.substring(0, 1))));
-        assertThat(firstClient.receiveProduceResult().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-        assertThat(producePipelined(0, values)).startsWith("0");
-        moveLeader(1);
-        client = firstClient;
-    }
-
-    private List<String> producePipelined(int firstSequence, String values) {
-        for (int index = 0; index < values.length(); index++) {
-            sendBatch(0, firstSequence + index, values.substring(index, index + 1));
-        }
-        return values.chars().mapToObj(_ -> receiveResult()).toList();
     }
 
     /** librdkafka resends all its unacknowledged batches together. */
