@@ -16,3 +16,7 @@ timestamp above its default value, and does not know of a limit that was lowered
 an hour after an upgrade, even a finalized one, if retention has deleted its batches. An exact bound for the later batches was considered. It
 needs a new stored field, and does not cover the producer's earlier batches, which can be unanswered at a former leader and can have had any
 timestamp up to the estimate. `newEpochContinuesSoonAfterAnUpgrade` is the expected failure.
+
+librdkafka drains a partition's requests before it writes to a new leader, so ten later batches in any leader epoch almost prove that it had its
+answers. That rule was not adopted: `rd_kafka_msgbatch_handle_Produce_result` lowers the in-flight count before it requeues a failed batch, so the
+new leader's thread can send later ones in between.

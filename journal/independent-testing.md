@@ -68,5 +68,5 @@ The `leads-*.md` files have the results of earlier leads.
 - A controller whose name has two addresses, the first dead, does not rejoin.
 - A secure `cluster start` on emptied controllers printed nothing for 100 s. `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
 - Decoy salts change when `__consumer_offsets` is created and in an upgrade, while real salts do not.
-- By reading: the restore check ignores the change times of extents; `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms; moves ignore the replica limit.
+- By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms; moves ignore the replica limit.
 - A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.

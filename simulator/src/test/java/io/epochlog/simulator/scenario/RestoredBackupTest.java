@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A broker whose directory was copied file by file while it ran is in sync only once it holds the records. */
 final class RestoredBackupTest {
@@ -117,6 +119,24 @@ final class RestoredBackupTest {
         commitBatches(100);
         scenario.getNode(B).kill();
         eraseSecondChunk(disk);
+
+        awaitRestoredMember();
+
+        assertThat(scenario.getNode(B).getMetrics().getCount("storage_repairs_total") > 0)
+                .as("isRepaired")
+                .isTrue();
+    }
+
+    /** A restore that skips equal files changes no segment, and start-up reads no change time of an extent. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void holeInARestoredExtentIsFoundBeforeTheReplicaJoins() throws IOException {
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        try (DiskFile file = disk.open(disk.listFiles("logs/extents").getFirst())) {
+            file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), file.getSize() / 2);
+        }
 
         awaitRestoredMember();
 
