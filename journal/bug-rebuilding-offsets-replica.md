@@ -1,23 +1,35 @@
-# A rebuilding replica of the offsets log loses commits after a forced election (open)
+# A rebuilding replica of the offsets log lost commits after a forced election
 
-**Found by** an independent tester (a model), on real processes. 0.3.0 has it too.
+**Found by** an independent tester (a model), on real processes (A and B); C by a model, by reading. 0.3.0 and 0.3.1 have it.
 
 **Symptom.** An emptied replica has the leader's snapshot, but not the whole copy of the last compaction. The leader dies, and the
 third replica is stale but intact.
 
-- A: `force-election` elects the rebuilding replica. None of 100 groups keeps a commit, and the intact replica installs the snapshot
+- A: `force-election` elected the rebuilding replica. None of 100 groups kept a commit, and the intact replica installed the snapshot
   without a quarantine.
-- B: the stale replica holds a part of the copy, and is elected. The rebuilding follower keeps its higher log start, and
-  `cluster verify` reports identical replicas. Once that follower leads, 41 of 100 groups have no commit.
+- B: the stale replica held a part of the copy, and was elected. The rebuilding follower kept its higher log start. Once it led, 41 of
+  100 groups had no commit.
+- C: the first leader returned, and was elected by a second forced election. It truncated its copy to the lineage, and had no commit.
 
-**Cause.** A log start above 0 is valid only with the whole copy, and nothing records that a replica lacks it. `RecoveryElections`
-compares only end positions. `Follower.handleAnswer` skips `requiresEmptyLog` if nothing is truncated.
+**Cause.** A log start above 0 is valid only with the whole copy, and nothing recorded that a replica lacked it.
 
-**Fix.** None was attempted, for lack of time to test one. Candidates, from reading:
+**Fix.** The follower keeps its high watermark at the log start until it holds the copy, and then writes it to the WAL
+(`OffsetsLogRebuild`). That marks an incomplete log without a new format.
 
-- A: a forced election of the offsets log prefers reports without `logLost`. That misses a replica that installed a snapshot because
-  it lagged, and passes over one that has finished its copy. A snapshot should also quarantine an offsets log that ends below `lastForcedEpoch`.
-- B: a follower of the offsets log empties it if its log start is above 0 and its last epoch is below `lastForcedEpoch`. That also
-  empties complete logs. Comparing with the leader's log start would not, but the epoch answer lacks it.
+- A: an incomplete log sends `HandOver` before its position report. Forced elections prefer any complete log with records, and refuse
+  a lone incomplete one unless it is named. Recovery elections skip it unless it is part of their evidence. A snapshot quarantines an
+  offsets log that predates a forced election.
+- B: an incomplete follower that predates a forced election empties its log.
+- C: a leader does not truncate committed records from a compacted offsets log.
 
-**Test.** `RebuildingOffsetsLogTest` is an expected failure for A. B has no test.
+Emptied, lagging and newly assigned replicas all get their log start from a snapshot, so one rule covers them.
+
+**Rejected.** Preferring reports without `logLost` misses a replica that lagged, and passes over one that has finished its copy. Reporting
+a lower position would let a wrong mark lose records in an election that nobody forced.
+
+**Test.** `RebuildingOffsetsLogTest`.
+
+**Cost.** One WAL entry per rebuild. Until the first compaction after a forced election, each new epoch restarts an unfinished rebuild.
+
+**Remainder.** The fix needs 0.3.2 on the active controller and on the replica from the start of its rebuild. By reading: a stale follower
+whose damaged batch every other replica has deleted advances its log start past that batch, and is not marked until its snapshot arrives.

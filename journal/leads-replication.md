@@ -16,7 +16,7 @@ named in such a row already existed.
 | A stored batch is acknowledged at offset -1 | Only if no timestamp was kept, which excludes librdkafka | Read; `failsStoredRecordsWithoutConsecutiveOffsets` |
 | A first retention limit during a network cut quarantines the follower's log | Gone: the follower refreshes its metadata for any unexplained snapshot | Read; ran the DeleteRecords variant in `PartialFailureTest` |
 | A truncated WAL file is adopted, or a missing one is created | [Fixed earlier](bug-wal-file-recreated-with-holes.md) | Read; `ExtentAdoptionTest` |
-| A replica of the offsets log is forced just after its snapshot | **Still so:** it has no commits, and groups reset. It needs `--accept-data-loss` with both other replicas down. A fix must install the snapshot and the copy atomically, and was not tried | Read |
+| A replica of the offsets log is forced just after its snapshot | Showed; [fixed](bug-rebuilding-offsets-replica.md) | Real processes, and `RebuildingOffsetsLogTest` |
 | A range whose segment and index are lost everywhere refuses producers | Still so, with a retriable error, until the range is deleted. Any other answer could duplicate | Read |
 | Two producer snapshots are lost, and the third replica is dead | Known producers wait until it returns or is unassigned, since it may hold the state | Read |
 | Delayed DeleteGroups, OffsetDelete, ACL, user and forced-election requests | `ChangeOrder` covers the last three; the README lists what remains | Read; [delayed requests](bug-delayed-admin-request.md) |

@@ -194,7 +194,7 @@ final class BrokerSession {
         }
         batch.countInputs(proposals.size());
         for (PartitionProposal proposal : proposals) {
-            if (proposal instanceof PartitionProposal.ReportPosition
+            if (RecoveryElections.isReport(batch.getImage(), proposal)
                     || UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), proposal.partitionId())
                             .isEmpty()) {
                 controller.getProposalHandler().handleProposal(batch, sender, proposal);

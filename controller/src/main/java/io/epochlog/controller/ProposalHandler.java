@@ -81,7 +81,9 @@ final class ProposalHandler {
                 }
             }
             case PartitionProposal.HandOver handOver -> {
-                if (fromLeader
+                if (partition.leader() == null) {
+                    recoveries.recordIncompleteLog(batch, sender, handOver);
+                } else if (fromLeader
                         && handOver.epoch() == partition.epoch()
                         && (handOver.diskFull() || !handOverBackoff.isDelayed(partitionId, detector.getObservedMs()))
                         && handOverLeadership(batch, handOver, sender)) {

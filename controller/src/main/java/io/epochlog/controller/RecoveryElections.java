@@ -34,11 +34,31 @@ final class RecoveryElections {
     private final LongSupplier clockMs;
     private final long recoveryWaitMs;
     private final Map<PartitionId, Map<Integer, Report>> reports = new HashMap<>();
+    private final Map<PartitionId, Map<Integer, IncompleteLog>> incompleteLogs = new HashMap<>();
 
     RecoveryElections(LeaderElections elections, LongSupplier clockMs, long recoveryWaitMs) {
         this.elections = elections;
         this.clockMs = clockMs;
         this.recoveryWaitMs = recoveryWaitMs;
+    }
+
+    /** Returns whether {@code proposal} only describes its sender's log for an election. */
+    static boolean isReport(MetadataImage image, PartitionProposal proposal) {
+        if (proposal instanceof PartitionProposal.HandOver) {
+            PartitionState partition = image.findPartition(proposal.partitionId());
+            return partition != null && partition.leader() == null;
+        }
+        return proposal instanceof PartitionProposal.ReportPosition;
+    }
+
+    /** Records that the sender's offsets log lacks commits below the position that it reports next. */
+    void recordIncompleteLog(WriteBatch batch, BrokerIncarnation sender, PartitionProposal.HandOver proposal) {
+        if (batch.getPartition(proposal.partitionId()).epoch() == proposal.epoch()
+                && batch.getImage().isLive(sender)) {
+            incompleteLogs
+                    .computeIfAbsent(proposal.partitionId(), _ -> new TreeMap<>())
+                    .put(sender.brokerId(), new IncompleteLog(sender, proposal.epoch()));
+        }
     }
 
     void handleReport(WriteBatch batch, BrokerIncarnation sender, PartitionProposal.ReportPosition proposal) {
@@ -55,17 +75,32 @@ final class RecoveryElections {
         long receivedMs = previous != null && previous.sender().equals(sender) && previous.epoch() == proposal.epoch()
                 ? previous.receivedMs()
                 : clockMs.getAsLong();
+        boolean incomplete = incompleteLogs
+                .getOrDefault(partitionId, Map.of())
+                .containsValue(new IncompleteLog(sender, proposal.epoch()));
         reportsByBroker.put(
                 sender.brokerId(),
-                new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), receivedMs));
+                new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), incomplete, receivedMs));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         if (UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
                         .isEmpty()
                 && (isDecidable(batch.getState(), partitionId, partition, validReports)
                         || isDecidableAfterRecovery(batch.getState(), partition, validReports))) {
-            completeElection(batch, partitionId, selectHighest(batch, partition, validReports), ElectionKind.RECOVERY);
+            List<Report> candidates = validReports.stream()
+                    .filter(report ->
+                            !report.incomplete() || isEvidence(batch.getState(), partitionId, partition, report))
+                    .toList();
+            completeElection(batch, partitionId, selectHighest(batch, partition, candidates), ElectionKind.RECOVERY);
         }
+    }
+
+    /** Returns whether {@code report} counts toward a recovery election, which therefore must not elect a lower position. */
+    private static boolean isEvidence(
+            ControllerState state, PartitionId partitionId, PartitionState partition, Report report) {
+        return Credibility.isCredible(
+                        state, partitionId, partition, report.sender().brokerId())
+                || (partition.hasRecoveredMember() && !report.logLost());
     }
 
     /** R8: every replica has reported and one report is credible, or the second credible report is old enough. */
@@ -154,7 +189,7 @@ final class RecoveryElections {
                     "only " + validReports.size() + " of the live replicas " + liveReplicas
                             + " have reported a position; retry, or name a broker");
         } else {
-            leader = selectHighest(batch, partition, validReports);
+            leader = selectHighest(batch, partition, listForcedCandidates(validReports));
         }
         batch.addCommitCallback(() -> LOG.warn(
                 "Forced the election of {} on partition={} with reports={}; committed records may be lost",
@@ -162,6 +197,26 @@ final class RecoveryElections {
                 partitionId,
                 validReports));
         completeElection(batch, partitionId, leader, ElectionKind.FORCED);
+    }
+
+    /**
+     * A stale offsets log returns groups to earlier commits, whereas an incomplete one has no commit for some. Nothing commits
+     * without a second replica, so the refusal costs no availability.
+     */
+    private static List<Report> listForcedCandidates(List<Report> validReports) {
+        if (validReports.size() == 1 && validReports.getFirst().incomplete()) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER,
+                    "the only live replica, brokerId="
+                            + validReports.getFirst().sender().brokerId()
+                            + ", has not finished copying the groups' commits; start another replica and retry, or name that broker");
+        }
+        List<Report> completeReports = validReports.stream()
+                .filter(report -> !report.incomplete() && report.position().offset() > 0)
+                .toList();
+        return completeReports.isEmpty() || validReports.stream().noneMatch(Report::incomplete)
+                ? validReports
+                : completeReports;
     }
 
     /** R14: no follower gets past a batch without an intact copy, and only a forced leader may discard one that can be committed. */
@@ -191,6 +246,7 @@ final class RecoveryElections {
     /** Frees the reports of partitions that were deleted or had a clean election. */
     void pruneReports(ControllerState state) {
         Set<PartitionId> leaderless = state.getPartitionIndex().leaderless();
+        incompleteLogs.keySet().retainAll(leaderless);
         if (reports.size() > leaderless.size()) {
             reports.keySet().removeIf(partitionId -> !leaderless.contains(partitionId));
         }
@@ -218,5 +274,12 @@ final class RecoveryElections {
     }
 
     private record Report(
-            BrokerIncarnation sender, int epoch, LogPosition position, boolean logLost, long receivedMs) {}
+            BrokerIncarnation sender,
+            int epoch,
+            LogPosition position,
+            boolean logLost,
+            boolean incomplete,
+            long receivedMs) {}
+
+    private record IncompleteLog(BrokerIncarnation sender, int epoch) {}
 }

@@ -79,7 +79,11 @@ final class Follower implements Role {
         if (!search.isComplete()) {
             session.sendRequest(this);
         } else if (search.getResult().equals(log.getEndPosition())) {
-            beginFetching();
+            if (requiresEmptyLog(search.getResult())) {
+                truncateLog(search.getResult());
+            } else {
+                beginFetching();
+            }
         } else if (isInsideBatch(search.getResult().offset())) {
             phase = createSearch();
             throw createPhaseError("an epoch end at " + search.getResult() + ", inside a batch,");
@@ -123,9 +127,19 @@ final class Follower implements Role {
                             ? MedianClock.adaptStampMs(entry.getAppendTimeMs(), log)
                             : context.medianClock().createStampMs(log));
         }
-        log.advanceHighWatermark(Math.min(entry.getHighWatermark(), log.getLogEndOffset()));
+        advanceHighWatermark(entry);
         leaderLogStartOffset = entry.getLogStartOffset();
         applyLeaderLogStart();
+    }
+
+    private void advanceHighWatermark(PartitionEntry entry) {
+        long offset = Math.min(entry.getHighWatermark(), log.getLogEndOffset());
+        if (!OffsetsLogRebuild.isIncomplete(context, log)) {
+            log.advanceHighWatermark(offset);
+        } else if (offset > log.getHighWatermark() && OffsetsLogRebuild.hasReceivedCopy(log, entry, getEpoch())) {
+            log.advanceHighWatermark(offset);
+            log.persistHighWatermark();
+        }
     }
 
     /** The leader's log start can arrive before the metadata that allows it. */
@@ -207,13 +221,18 @@ final class Follower implements Role {
         log.installSnapshot(snapshot, requiresQuarantine(snapshot), beginRewrite());
     }
 
-    /** If the leader has pruned all epochs of this log, it is unknown which of its records an election removed (R9). */
+    /**
+     * If the leader has pruned all epochs of this log, it is unknown which of its records an election removed (R9). A forced
+     * leader of an offsets log can lack the copy of the records below its start.
+     */
     private boolean requiresQuarantine(LogSnapshot snapshot) {
         boolean pruned = log.getLogEndOffset() > 0
                 && log.getEpochHistory().getLastEpoch()
                         < snapshot.history().getFirst().epoch();
         context.metrics().prunedEpochLookups.add(pruned ? 1 : 0);
         return log.getLogEndOffset() > getLogStartLimit()
+                || (context.isOffsetsLog(log.getPartitionId())
+                        && log.getEpochHistory().getLastEpoch() < state.lastForcedEpoch())
                 || (pruned && state.requiresQuarantine(log.getEpochHistory().findEpochAt(log.getLogStartOffset())));
     }
 
@@ -250,7 +269,11 @@ final class Follower implements Role {
         }
         phase = new Rewriting();
         boolean emptied = requiresEmptyLog(position);
+        // Another registration would start new epochs, each of which can restart the rebuild of another offsets log.
+        boolean lossReported = OffsetsLogRebuild.isIncomplete(context, log)
+                && context.controller().isLogLost(log.getPartitionId());
         if (emptied
+                && !lossReported
                 && !context.plannedLosses()
                         .requestLoss(
                                 log.getPartitionId(),
@@ -268,12 +291,14 @@ final class Follower implements Role {
         }
     }
 
-    /** An offsets log that loses committed records can lose the copy that replaced the records below its start. */
+    /**
+     * An offsets log needs the copy that replaced the records below its start. A truncation can remove a part of that copy, and
+     * a forced election can have removed the part that an incomplete log still lacks.
+     */
     private boolean requiresEmptyLog(LogPosition position) {
         return position.offset() < log.getLogStartOffset()
-                || (log.getLogStartOffset() > 0
-                        && position.offset() < log.getHighWatermark()
-                        && context.isOffsetsLog(log.getPartitionId()));
+                || OffsetsLogRebuild.mayTruncateCopy(context, log, position.offset())
+                || (position.epoch() < state.lastForcedEpoch() && OffsetsLogRebuild.isIncomplete(context, log));
     }
 
     /**

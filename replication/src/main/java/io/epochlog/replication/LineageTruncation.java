@@ -99,7 +99,7 @@ final class LineageTruncation implements Role {
         }
         if (divergence == null) {
             context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
-        } else if (divergence.equals(log.getEndPosition())) {
+        } else if (divergence.equals(log.getEndPosition()) || isCopyRequired(divergence)) {
             completeWhenDurable();
         } else if (divergence.offset() < log.getLogStartOffset()
                 && state.replicas().contains(context.identity().brokerId())) {
@@ -114,6 +114,12 @@ final class LineageTruncation implements Role {
         } else {
             truncateLog(divergence, createEmptyLog(divergence.offset()));
         }
+    }
+
+    /** The leader of an offsets log would lose every commit below its log start together with the compaction's copy. */
+    private boolean isCopyRequired(LogPosition divergence) {
+        return context.identity().equals(state.leader())
+                && OffsetsLogRebuild.mayTruncateCopy(context, log, divergence.offset());
     }
 
     private void truncateLog(LogPosition divergence, LogSnapshot replacement) {

@@ -29,8 +29,13 @@ final class ProposalSender {
 
     /** Replaces the partition's open proposal. */
     void submitProposal(PartitionProposal proposal) {
-        openProposals.put(proposal.partitionId(), new SentProposal(proposal, loop.getMonotonicMs()));
-        sendOnce(proposal);
+        submitProposals(List.of(proposal));
+    }
+
+    /** Like {@link #submitProposal}, for proposals of one partition that are always sent in one message, in this order. */
+    void submitProposals(List<PartitionProposal> proposals) {
+        openProposals.put(proposals.getFirst().partitionId(), new SentProposal(proposals, loop.getMonotonicMs()));
+        proposals.forEach(this::sendOnce);
     }
 
     void sendOnce(PartitionProposal proposal) {
@@ -52,9 +57,9 @@ final class ProposalSender {
         long nowMs = loop.getMonotonicMs();
         for (Map.Entry<PartitionId, SentProposal> entry : openProposals.entrySet()) {
             if (nowMs - entry.getValue().sentMs() >= RESEND_INTERVAL_MS) {
-                PartitionProposal proposal = entry.getValue().proposal();
-                entry.setValue(new SentProposal(proposal, nowMs));
-                sendOnce(proposal);
+                List<PartitionProposal> proposals = entry.getValue().proposals();
+                entry.setValue(new SentProposal(proposals, nowMs));
+                proposals.forEach(this::sendOnce);
             }
         }
     }
@@ -67,5 +72,5 @@ final class ProposalSender {
         }
     }
 
-    private record SentProposal(PartitionProposal proposal, long sentMs) {}
+    private record SentProposal(List<PartitionProposal> proposals, long sentMs) {}
 }

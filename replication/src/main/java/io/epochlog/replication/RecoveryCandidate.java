@@ -2,6 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.storage.PartitionLog;
+import java.util.List;
 
 /** R8: a replica of a leaderless partition. Its log is frozen, and it reports its position once that is durable. */
 final class RecoveryCandidate implements Role {
@@ -29,13 +30,20 @@ final class RecoveryCandidate implements Role {
     }
 
     private void reportPosition() {
-        if (!closed) {
+        if (closed) {
+            return;
+        }
+        PartitionProposal report = new PartitionProposal.ReportPosition(
+                log.getPartitionId(),
+                epoch,
+                log.getEndPosition(),
+                context.controller().isLogLost(log.getPartitionId()));
+        if (OffsetsLogRebuild.isIncomplete(context, log)) {
             context.proposals()
-                    .submitProposal(new PartitionProposal.ReportPosition(
-                            log.getPartitionId(),
-                            epoch,
-                            log.getEndPosition(),
-                            context.controller().isLogLost(log.getPartitionId())));
+                    .submitProposals(
+                            List.of(new PartitionProposal.HandOver(log.getPartitionId(), epoch, false), report));
+        } else {
+            context.proposals().submitProposal(report);
         }
     }
 }

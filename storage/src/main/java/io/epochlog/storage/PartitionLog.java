@@ -98,6 +98,9 @@ public interface PartitionLog {
     /** Raises the high watermark, if {@code offset} is higher. It may pass the durable position. */
     void advanceHighWatermark(long offset);
 
+    /** Writes the high watermark to the WAL. Otherwise only the next change or checkpoint of this log stores it. */
+    void persistHighWatermark();
+
     /** Raises the log start, if {@code offset} is higher; it is at most the high watermark, and can be inside a batch. */
     void advanceLogStart(long offset);
 

@@ -187,6 +187,11 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public void persistHighWatermark() {
+        applyEntry(new WalEntry.AdvanceLogStart(partitionId, getLogStartOffset(), getHighWatermark()));
+    }
+
+    @Override
     public void advanceLogStart(long offset) {
         if (offset <= getLogStartOffset()) {
             return;

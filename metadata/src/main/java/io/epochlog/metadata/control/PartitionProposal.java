@@ -43,7 +43,11 @@ public sealed interface PartitionProposal {
             LogPosition position,
             @Since(2) boolean logLost) implements PartitionProposal {}
 
-    /** The leader of {@code epoch} reaches none of its followers or has a full disk, and asks that another live ISR member lead. */
+    /**
+     * The leader of {@code epoch} reaches none of its followers or has a full disk, and asks that another live ISR member lead. In
+     * a leaderless {@code epoch}, it precedes the {@link ReportPosition} of an incomplete offsets log, and asks that another
+     * replica be elected; controllers before 0.3.2 ignore that.
+     */
     @WireTag(4)
     record HandOver(PartitionId partitionId, int epoch, boolean diskFull) implements PartitionProposal {}
 

@@ -9,18 +9,25 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica of the offsets log has installed the leader's snapshot, but not the compaction's copy that follows it. */
+/** A replica of the offsets log has the log start of a compaction, but not the copy that follows it. */
 final class RebuildingOffsetsLogTest {
     private final ClusterScenario scenario = new ClusterScenario();
     private PartitionId partitionId;
+    private KafkaTestClient client;
+    private int leaderId;
+    private int rebuildingId;
+    private int staleId;
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void forcedElectionKeepsCommitOfIntactReplica() {
+    @BeforeEach
+    void commitOffsetOnAllReplicas() {
         scenario.connectClient(A).findCoordinatorId();
         scenario.runForMs(2_000);
         partitionId = new PartitionId(
@@ -30,31 +37,159 @@ final class RebuildingOffsetsLogTest {
                         .orElseThrow()
                         .id(),
                 0);
-        int leaderId = getState().leader().brokerId();
-        int rebuildingId = getState().replicas().get(1);
-        int staleId = getState().replicas().getLast();
-        KafkaTestClient client = scenario.connectClient(leaderId);
+        leaderId = getState().leader().brokerId();
+        rebuildingId = getState().replicas().get(1);
+        staleId = getState().replicas().getLast();
+        client = scenario.connectClient(leaderId);
         assertThat(client.commitGroupOffset(7)).isEqualTo("committed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedElectionKeepsCommitOfIntactReplica(boolean isRestarted) {
+        compactWithoutStaleReplica();
+        failLeaderDuringRebuild();
+        if (isRestarted) {
+            scenario.getNode(rebuildingId).kill();
+        }
+        scenario.startBrokers(rebuildingId, staleId);
+
+        forceElection(-1);
+
+        assertThat(fetchGroupOffset()).isEqualTo("offset=7");
+    }
+
+    @Test
+    void forcedElectionPrefersRebuiltReplicaAfterItsRestart() {
+        compactWithoutStaleReplica();
+        emptyRebuildingReplica();
+        scenario.startBrokers(rebuildingId);
+        scenario.waitUntil(() -> getLog(rebuildingId) != null
+                && getLog(rebuildingId)
+                        .getDurablePosition()
+                        .equals(getLog(leaderId).getEndPosition()));
+        scenario.getNode(leaderId).kill();
+        scenario.getNode(rebuildingId).kill();
+        scenario.startBrokers(rebuildingId);
+
+        forceElection(-1);
+        scenario.startBrokers(staleId);
+
+        assertThat(fetchGroupOffset()).isEqualTo("offset=8");
+    }
+
+    @Test
+    void onlyLiveReplicaIsNotElectedUnlessNamed() {
+        compactWithoutStaleReplica();
+        failLeaderDuringRebuild();
+
+        assertThat(requestElection(-1))
+                .isInstanceOfSatisfying(
+                        ControllerReply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("has not finished copying"));
+    }
+
+    @Test
+    void intactReplicaQuarantinesItsLogUnderNamedRebuildingReplica() throws IOException {
+        compactWithoutStaleReplica();
+        failLeaderDuringRebuild();
+        scenario.startBrokers(staleId);
+
+        forceElection(rebuildingId);
+
+        assertThat(scenario.listQuarantinedRanges(staleId)).contains("[0,1)");
+    }
+
+    @Test
+    void rebuildingFollowerKeepsCommitWhenItLeadsLater() {
+        stopStaleReplicaBeforeCopy();
+        failLeaderDuringRebuild();
+        scenario.startBrokers(staleId);
+        assertThat(getLog(staleId).getEndPosition())
+                .isEqualTo(getLog(rebuildingId).getEndPosition());
+        forceElection(staleId);
+        scenario.recoverBrokers(leaderId);
+
+        for (int brokerId : List.of(leaderId, staleId)) {
+            scenario.callController(rebuildingId, new ControllerRequest.SetDraining(brokerId, true));
+        }
+        scenario.waitUntil(() -> getState().leader().brokerId() == rebuildingId);
+
+        assertThat(fetchGroupOffset()).isEqualTo("offset=7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondForcedLeaderKeepsCopyThatFirstOneLacked(boolean divergesAtLogStart) {
+        if (divergesAtLogStart) {
+            stopStaleReplicaBeforeCopy();
+        } else {
+            compactWithoutStaleReplica();
+        }
+        assertThat(client.commitGroupOffset(9)).isEqualTo("committed");
+        scenario.getNode(leaderId).kill();
+        emptyRebuildingReplica();
+        scenario.startBrokers(rebuildingId, staleId);
+        forceElection(staleId);
+        scenario.getNode(staleId).kill();
+        emptyRebuildingReplica();
+        scenario.startBrokers(rebuildingId, leaderId);
+
+        forceElection(leaderId);
+        scenario.recoverBrokers(staleId);
+
+        assertThat(fetchGroupOffset()).isEqualTo("offset=9");
+    }
+
+    private void compactWithoutStaleReplica() {
         long endOffset = getLog(staleId).getLogEndOffset();
         scenario.getNode(staleId).kill();
         while (getLog(leaderId).getLogStartOffset() <= endOffset) {
-            assertThat(client.commitGroupOffset(7)).isEqualTo("committed");
+            assertThat(client.commitGroupOffset(8)).isEqualTo("committed");
         }
+    }
+
+    /** Leaves the stale replica with exactly the records below the leader's log start. */
+    private void stopStaleReplicaBeforeCopy() {
+        SimulatedDisk disk = scenario.getNode(staleId).getDisk();
+        SimulatedDisk.Snapshot snapshot;
+        do {
+            snapshot = disk.captureSnapshot();
+            assertThat(client.commitGroupOffset(7)).isEqualTo("committed");
+            scenario.runForMs(200);
+        } while (getLog(leaderId).getLogStartOffset() == 0);
+        scenario.getNode(staleId).kill();
+        disk.restoreSnapshot(snapshot);
+        scenario.waitUntil(() -> getState().isr().size() == 2);
+    }
+
+    private void emptyRebuildingReplica() {
         scenario.getNode(rebuildingId).kill();
         scenario.getNode(rebuildingId).getDisk().wipe();
+    }
+
+    private void failLeaderDuringRebuild() {
+        emptyRebuildingReplica();
         scenario.startBrokers(rebuildingId);
         scenario.waitUntil(
                 () -> getLog(rebuildingId) != null && getLog(rebuildingId).getLogStartOffset() > 0);
         scenario.getNode(leaderId).kill();
-        scenario.startBrokers(staleId);
-        scenario.runForMs(10_000);
-        assertThat(scenario.callController(staleId, new ControllerRequest.ForceElection(partitionId, -1)))
-                .isInstanceOf(ControllerReply.Success.class);
-        scenario.runForMs(5_000);
+        scenario.runForMs(1_000);
+    }
 
-        assertThat(scenario.connectClient(getState().leader().brokerId()).fetchGroupOffset())
-                .as("the commit after the forced election")
-                .isEqualTo("offset=7");
+    private ControllerReply requestElection(int brokerId) {
+        scenario.runForMs(10_000);
+        return scenario.callController(rebuildingId, new ControllerRequest.ForceElection(partitionId, brokerId));
+    }
+
+    private void forceElection(int brokerId) {
+        assertThat(requestElection(brokerId)).isInstanceOf(ControllerReply.Success.class);
+        scenario.runForMs(5_000);
+    }
+
+    private String fetchGroupOffset() {
+        scenario.runForMs(5_000);
+        return scenario.connectClient(getState().leader().brokerId()).fetchGroupOffset();
     }
 
     private PartitionState getState() {
