@@ -32,6 +32,20 @@ Independent testers (models) left these leads on 0.2.0. A model checked each on 
 | A follower refuses its leader's log start after an upgrade | Not run | [Superseded](bug-expired-damaged-batch.md) at feature version 3 |
 | A broker that cannot write its metadata is elected; a leader's reads hang; replicas after the third are throttled | Not run | By their descriptions they stall, and neither lose data nor answer wrongly |
 
+## Open in 0.3.2
+
+A model examined these designs by reading. None was built.
+
+| Issue | Designs, and why they were rejected | Expected failure |
+|---|---|---|
+| A broker without controllers omits added partitions | The broker receives the same if it is cut off and if all controllers are dead, when it must answer. The controller receives the same if that broker is cut off and if it is powered off. Only making each addition wait for every broker helps, and one machine that is off would then block all additions | `ControllerLimitsTest` |
+| Three emptied brokers and empty controllers form a cluster | A first installation, and an emptied cluster whose intact brokers are down, have the same settings, disks and messages. Only an explicit initialization step distinguishes them, and installations that follow a released manual have none | `ClusterCreationTest` |
+| KafkaJS depends on the live broker with the lowest ID | A broker cannot see whether a client reaches another one. Naming the answering broker spreads one client's changes over connections, where a delayed setting can override a later one. Doing so only without a controller's confirmation sends changes to a broker that is cut off | `MetadataResponseTest` |
+| A Java client reconnects to several brokers to change a setting again | A fresh request on an older connection equals a delayed one. Accepting it after 2 s would give Java clients the data loss that the others have with a late disconnect | `DelayedAdminRequestTest` |
+| Only a name's first address is used | Alternating addresses is unsafe, because a refusal at an unused one, such as `::1`, fails a running broker at once. Left to try: all addresses within one attempt | `HostResolverTest` |
+| Moves ignore the replica limit | Left to try: count present and pending replicas for each `Reassign`, and exempt decommissioning | `StateLimitsTest` |
+| `cluster recover` forgets `broker declare-lost` | The brokers' image lacks the flag. Absence from `BrokerQuorum` is no substitute, because dead brokers also leave it without a declaration, and an election would then not wait for their records | `RestoredControllersTest` |
+
 ## Limits
 
 These are the limits that 0.2.0 admitted.

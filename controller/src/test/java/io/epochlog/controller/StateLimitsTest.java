@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** R15 for the controllers' state, and R12 for topic IDs that have no tombstone. */
 class StateLimitsTest {
@@ -82,6 +84,17 @@ class StateLimitsTest {
                 .isEqualTo(ControllerError.INVALID_REQUEST);
         assertThat(cluster.sendRequest(new ControllerRequest.DeleteTopic(deletedId)))
                 .isInstanceOf(ControllerReply.Success.class);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void refusesMoveToBrokerAtTheReplicaLimit() {
+        cluster = new TestCluster(1, 6, SETTINGS.withLimits(new ControllerSettings.StateLimits(4, 60_000, 3, 10, 1)));
+        cluster.createPartition(1, 2, 3);
+        PartitionId partitionId = cluster.createPartition(4, 5, 6);
+
+        assertThat(cluster.getError(new ControllerRequest.Reassign(partitionId, List.of(1, 5, 6))))
+                .isEqualTo(ControllerError.INVALID_REQUEST);
     }
 
     @Test

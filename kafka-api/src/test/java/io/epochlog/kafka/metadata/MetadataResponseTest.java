@@ -76,6 +76,16 @@ class MetadataResponseTest {
                 .isEqualTo(Errors.NONE);
     }
 
+    /** KafkaJS sends admin requests to the named broker alone, and only the answering one is known to be reachable. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void namesAnsweringBrokerAsControllerToKafkaJs() {
+        MetadataResponseData response = cluster.connectClient(2)
+                .callApi(new MetadataRequestData().setTopics(List.of()), MetadataResponseData.class);
+
+        assertThat(response.controllerId()).isEqualTo(2);
+    }
+
     @Test
     void listsAllBrokersOnlyWhileNoneIsLive() {
         cluster.createTopic("events", 1);

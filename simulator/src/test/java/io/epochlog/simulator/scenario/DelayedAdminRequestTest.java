@@ -182,6 +182,20 @@ final class DelayedAdminRequestTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void javaClientReplacesItsOwnSettingOverAnOlderConnection() {
+        KafkaTestClient olderConnection = scenario.connectClient(A);
+        olderConnection.sendSoftwareName("apache-kafka-java");
+        scenario.connectClient(B).sendRequest(createRetentionChange("5000"), 2);
+        scenario.runForMs(1_000);
+
+        olderConnection.sendRequest(createRetentionChange("6000"), 2);
+        scenario.runForMs(5_000);
+
+        assertThat(olderConnection.isClosed()).isFalse();
+    }
+
+    @Test
     void librdkafkaDoesNotReplaceTheSettingOfAClientWithTheSameId() {
         KafkaTestClient delayedClient = scenario.connectClient(A);
         delayedClient.sendSoftwareName("librdkafka");
