@@ -6,7 +6,8 @@
 
 **Cause.** An observation of `ObservedAges` from during the jump had a future time, and blocked the later ones.
 
-**Fix.** The observations restart when the oldest is in the future.
+**Fix.** Observations with a future time are removed. The first fix tested only the oldest, so it worked only in a partition that was empty before the
+jump, as another independent tester (a model) showed.
 
 **Test.** `ObservedAgesTest`.
 

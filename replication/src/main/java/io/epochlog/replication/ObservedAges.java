@@ -24,9 +24,8 @@ final class ObservedAges {
      * @param medianMs the result of {@link MedianClock#findExpiryTimeMs}
      */
     long updateDueOffset(long highWatermark, long idleMs, long monotonicMs, long medianMs, long retentionMs) {
-        if (!observations.isEmpty() && observations.getFirst().medianMs() > medianMs + MEDIAN_TOLERANCE_MS) {
-            // The clocks were set back, so that observation would block all later ones.
-            observations.clear();
+        // After the clocks were set back, an observation with a future time would block all later ones.
+        if (observations.removeIf(observation -> observation.medianMs() > medianMs + MEDIAN_TOLERANCE_MS)) {
             observedOffset = 0;
         }
         if (highWatermark > observedOffset && monotonicMs - observedMs >= retentionMs / OBSERVATIONS_PER_RETENTION) {

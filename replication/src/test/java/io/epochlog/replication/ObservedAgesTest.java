@@ -17,4 +17,15 @@ class ObservedAgesTest {
         assertThat(ages.updateDueOffset(10, 0, 10_000, 10_000, RETENTION_MS)).isZero();
         assertThat(ages.updateDueOffset(10, 0, 14_001, 14_001, RETENTION_MS)).isEqualTo(10);
     }
+
+    @Test
+    void observationFromBeforeAClockJumpDoesNotHideItsCorrection() {
+        ObservedAges ages = new ObservedAges();
+        assertThat(ages.updateDueOffset(10, 0, 0, 0, RETENTION_MS)).isZero();
+        assertThat(ages.updateDueOffset(20, 0, 1_000, JUMP_MS, RETENTION_MS)).isZero();
+        assertThat(ages.updateDueOffset(20, 0, 4_000, 4_000, RETENTION_MS)).isZero();
+
+        assertThat(ages.updateDueOffset(20, 0, 10_001, 10_001, RETENTION_MS)).isEqualTo(10);
+        assertThat(ages.updateDueOffset(20, 0, 14_001, 14_001, RETENTION_MS)).isEqualTo(20);
+    }
 }
