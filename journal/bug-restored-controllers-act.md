@@ -42,3 +42,5 @@ elect leaders, and the second must not. The same holds if brokers 1 and 2 fail a
 
 **An emptied broker** at first counted as an answer, although it can have been the only one that knew of newer members. An independent tester (a model)
 had ten offsets acknowledged twice that way. Such a cluster now needs `cluster recover` (`brokerWithEmptyDiskDoesNotConfirmRestoredControllers`).
+The next tester did the same with a damaged `metadata/image`, whose broker still reports its directory's cluster ID. Only a persisted image confirms a copy now
+(`brokerWithDamagedImageDoesNotConfirmRestoredControllers`).

@@ -95,20 +95,22 @@ final class DescentGuard {
             return null;
         }
         Set<Integer> silentIds = new TreeSet<>(listBrokerIdsNotDeclaredLost(image));
-        // An emptied broker can have been the only one that knew of newer members. Without members, no recovery is
-        // possible.
-        boolean acceptsEmptyDisks = image.getHistory().quorum().equals(BrokerQuorum.EMPTY);
-        silentIds.removeAll(reports.selectReports(
-                        report -> (acceptsEmptyDisks && report.clusterId() == null) || report.acceptsImage(image))
-                .keySet());
+        // A broker that has lost its image can have been the only one that knew of newer members.
+        silentIds.removeAll(reports.selectConfirmations(image).keySet());
+        if (image.getHistory().quorum().equals(BrokerQuorum.EMPTY)) {
+            // Without members, brokers keep no image, and no recovery is possible.
+            silentIds.removeAll(
+                    reports.selectReports(report -> report.clusterId() == null || report.acceptsImage(image))
+                            .keySet());
+        }
         reports.listVersion1BrokerIds().forEach(silentIds::remove);
         return silentIds.isEmpty()
                 ? null
                 : "the controllers' files are copies, as after a restore from a backup, and brokers " + silentIds
-                        + " may have newer metadata. Start those brokers"
+                        + " may have newer metadata. Start those brokers with their metadata intact"
                         + (image.getFeatureVersion() >= FeatureVersion.V2
                                 ? ", or " + REMEDY
-                                : ", on empty data directories if their disks are lost");
+                                : ", or on empty data directories if their disks are lost");
     }
 
     private List<Integer> listBrokerIdsNotDeclaredLost(MetadataImage image) {

@@ -26,6 +26,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter from the moment it joins the quorum: a MicroRaft node, its executor and its transport, on the state thread.
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * entry only once that is durable. This needs MicroRaft's implementation classes, so its version is pinned.
  */
 final class JoinedVoter implements RaftNodeExecutor, Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(JoinedVoter.class);
+
     /** Stretches MicroRaft's retransmission timeout to 10 to 20 heartbeats: only a reconnect loses messages. */
     private static final int RETRANSMISSION_MULTIPLIER = 10;
 
@@ -49,6 +53,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     private final ProposalQueue proposals;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Set<Integer> joinedPeerIds = new HashSet<>();
+    private final Set<Integer> divergedPeerIds = new HashSet<>();
     private final PacedTask proposalTask;
     private final Metrics.Counter ineligibleCounter;
     private boolean draining;
@@ -206,6 +211,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
         }
         if (suspended
                 || isStaleChunkRequest(message)
+                || exceedsLeaderLog(peerId, message)
                 || !isEligible(message)
                 || !elections.admitInbound(peerId, message)) {
             return;
@@ -320,6 +326,29 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
         return message instanceof PeerMessage.ChunkRequest request
                 && (getState().leaderState() == null
                         || request.term() != getState().term());
+    }
+
+    /**
+     * A follower acknowledges its own commit index without comparing entries. That exceeds the leader's log only if a majority
+     * was restored from older backups, and MicroRaft would count it for the leader's entries, and then crash.
+     */
+    private boolean exceedsLeaderLog(int peerId, PeerMessage message) {
+        long lastIndex = getState().log().lastLogOrSnapshotIndex();
+        if (!(message instanceof PeerMessage.AppendAccepted accepted)
+                || getState().leaderState() == null
+                || accepted.term() != getState().term()
+                || accepted.lastIndex() <= lastIndex) {
+            return false;
+        }
+        if (divergedPeerIds.add(peerId)) {
+            LOG.error(
+                    "Controller {} has committed index={}, but the leader's log ends at index={}, as after a restore from backups;"
+                            + " stop all controllers and run 'epochlog cluster recover'",
+                    peerId,
+                    accepted.lastIndex(),
+                    lastIndex);
+        }
+        return true;
     }
 
     private boolean isEligible(PeerMessage message) {

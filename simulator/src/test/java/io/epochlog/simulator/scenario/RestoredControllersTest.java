@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ import org.opentest4j.AssertionFailedError;
 
 /** R16: restored or recovered controllers start with a majority of brokers whose copies lack a change. */
 final class RestoredControllersTest {
-    private final ClusterScenario scenario = new ClusterScenario();
+    private ClusterScenario scenario = new ClusterScenario();
 
     @Test
     void controllersRestoredWithOneBrokerWaitForTheSilentBroker() {
@@ -62,6 +65,48 @@ final class RestoredControllersTest {
         startNodes(List.of(A));
 
         assertInactive("brokers [0] may have newer metadata");
+    }
+
+    @Test
+    void brokerWithDamagedImageDoesNotConfirmRestoredControllers() throws IOException {
+        commitRecordsAndCutPower();
+        CONTROLLER_IDS.forEach(this::replaceFilesWithCopies);
+        scenario.getNode(A).getDisk().replaceFile("metadata/image", ByteBuffer.allocate(100));
+        startNodes(List.of(A, B, C, 100, 101, 102));
+
+        assertInactive("brokers [0] may have newer metadata");
+    }
+
+    @Test
+    void controllerWithLaterSnapshotDoesNotCrashRestoredLeader() {
+        NodeSettings defaults = NodeSettings.FIXED_LEADERS;
+        NodeSettings settings = new NodeSettings(
+                defaults.storage(),
+                defaults.replication(),
+                defaults.kafkaApi(),
+                defaults.controller(),
+                defaults.raft().withSnapshotIntervalEntries(10));
+        scenario = new ClusterScenario(3, List.of(List.of(A, B, C)), settings, Map.of());
+        scenario.commitRecords(A, 10);
+        Map<Integer, SimulatedDisk.Snapshot> backup = scenario.cluster.backUpControllers();
+        for (int restartIndex = 0; restartIndex < 20; restartIndex++) {
+            killNodes(List.of(C));
+            startNodes(List.of(C));
+            scenario.runForMs(500);
+        }
+        killNodes(CONTROLLER_IDS);
+        SimulatedDisk.Snapshot laterBackup = scenario.getNode(100).getDisk().captureSnapshot();
+        backup.forEach((nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreSnapshot(snapshot));
+        startNodes(CONTROLLER_IDS);
+        assertInactive("does not descend");
+
+        killNodes(List.of(100));
+        scenario.getNode(100).getDisk().restoreSnapshot(laterBackup);
+        startNodes(List.of(100));
+
+        assertInactive("does not descend");
+        recoverMetadata();
+        scenario.awaitLog("1:[0,10)", A, B, C);
     }
 
     /** Every running node has the same disk as after a power loss at the time of the snapshots, when FA6 requires a leader. */
