@@ -1,6 +1,10 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,7 +49,27 @@ record DeletionOrder(long confirmationNanos) {
 
     /** Must precede the operation's first change. Loaded offsets count as committed at the load. Call on the group thread. */
     void checkRemoval(Shard shard, TopicOffsets offsets) {
-        if (Math.max(shard.getLoadNanos(), offsets.getLastCommitNanos()) > confirmationNanos) {
+        checkCommitTime(shard, offsets.getLastCommitNanos());
+    }
+
+    /** Like {@link #checkRemoval}, for only some partitions of each topic. */
+    void checkPartitionRemovals(Shard shard, List<OffsetChange> removals) {
+        long lastCommitNanos = Long.MIN_VALUE;
+        for (OffsetChange removal : removals) {
+            TopicOffsets topic =
+                    Objects.requireNonNull(shard.getOffsets().findTopic(removal.groupId(), removal.topicName()));
+            List<Integer> indexes = removal.offsets().stream()
+                    .map(CommittedOffset::partitionIndex)
+                    .toList();
+            lastCommitNanos = Math.max(lastCommitNanos, shard.getCommitTimes().trackPartitions(topic, indexes));
+        }
+        if (!removals.isEmpty()) {
+            checkCommitTime(shard, lastCommitNanos);
+        }
+    }
+
+    private void checkCommitTime(Shard shard, long commitNanos) {
+        if (Math.max(shard.getLoadNanos(), commitNanos) > confirmationNanos) {
             throw LATER_COMMIT.exception();
         }
     }

@@ -35,6 +35,7 @@ final class GroupThread {
     private final RegexMatcher regexMatcher;
     private final SessionClock sessionClock;
     private final UnloadedGroups unloadedGroups;
+    private final PartitionCommitTimes commitTimes = new PartitionCommitTimes();
     private long nextRefusalLogMs;
     private long nextErrorLogMs;
     private final Set<Shard> shards = new LinkedHashSet<>();
@@ -133,6 +134,10 @@ final class GroupThread {
 
     UnloadedGroups getUnloadedGroups() {
         return unloadedGroups;
+    }
+
+    PartitionCommitTimes getCommitTimes() {
+        return commitTimes;
     }
 
     RegexMatcher getRegexMatcher() {

@@ -202,10 +202,10 @@ final class OffsetCommitApi {
             }
             TopicOffsets stored = shard.getOffsets().findTopic(request.groupId(), responseTopic.name());
             if (stored != null && !removedIndexes.isEmpty()) {
-                order.checkRemoval(shard, stored);
                 removals.add(OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
             }
         }
+        order.checkPartitionRemovals(shard, removals);
         removals.forEach(shard.getWriter()::addOffsetChange);
         return response;
     }

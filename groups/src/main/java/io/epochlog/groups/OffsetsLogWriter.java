@@ -29,6 +29,7 @@ final class OffsetsLogWriter {
     private final ShardLog log;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
+    private final PartitionCommitTimes commitTimes;
     private final GroupThread thread;
     private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
     private final PacedTask writeTask;
@@ -61,6 +62,7 @@ final class OffsetsLogWriter {
             GroupThread thread, ShardLog log, LiveRecords liveRecords, OffsetStore offsets, long logSizeBytes) {
         this.thread = thread;
         this.offsets = offsets;
+        this.commitTimes = thread.getCommitTimes();
         this.loop = thread.getLoop();
         this.settings = thread.getSettings();
         this.metrics = thread.getMetrics();
@@ -92,6 +94,7 @@ final class OffsetsLogWriter {
         TopicOffsets topic = offsets.findTopic(change.groupId(), change.topicName());
         if (topic != null && !change.removal()) {
             topic.setLastCommitNanos(loop.getMonotonicNanos());
+            commitTimes.recordCommit(change, topic.getLastCommitNanos());
         }
         writeTask.requestRun();
     }

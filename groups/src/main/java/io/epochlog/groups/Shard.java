@@ -145,6 +145,10 @@ final class Shard {
         return loadNanos;
     }
 
+    PartitionCommitTimes getCommitTimes() {
+        return thread.getCommitTimes();
+    }
+
     TopicCatalog getTopics() {
         return thread.getTopics();
     }

@@ -66,6 +66,7 @@ final class CoordinatorFixture {
     InMemoryLeader leader;
     boolean controllerAvailable = true;
     boolean clientMergesListings = true;
+    boolean clientAwaitsResponse;
 
     /** Committed metadata that the broker applies only when it asks for a refresh. */
     final List<MetadataRecord> unappliedRecords = new ArrayList<>();
@@ -73,6 +74,7 @@ final class CoordinatorFixture {
     private final GroupSettings settings;
     private final GroupClient groupClient = PartialFakes.adaptTo(GroupClient.class, this);
     private long abandonmentNanos = Long.MAX_VALUE;
+    private long lastArrivalNanos;
     private MetadataImage image = MetadataImage.EMPTY;
     private NodeRuntime runtime;
     private GroupCoordinator coordinator;
@@ -210,6 +212,7 @@ final class CoordinatorFixture {
                 ? filtersByMemberId.getOrDefault(heartbeat.memberId(), TopicFilter.ALLOW_ALL)
                 : TopicFilter.ALLOW_ALL;
         int[] responseCount = {0};
+        lastArrivalNanos = runtime.loop().getMonotonicNanos();
         runtime.loop()
                 .execute(() -> coordinator.handleRequest(context, decodedRequest, filter, groupClient, response -> {
                     assertThat(++responseCount[0]).isOne();
@@ -243,7 +246,15 @@ final class CoordinatorFixture {
     }
 
     public void confirmRequest(Consumer<Boolean> callback) {
-        callback.accept(false);
+        if (!clientAwaitsResponse) {
+            callback.accept(false);
+            return;
+        }
+        long arrivalNanos = lastArrivalNanos;
+        runtime.loop().scheduleMs(2_000, () -> {
+            abandonmentNanos = arrivalNanos;
+            callback.accept(true);
+        });
     }
 
     public boolean mergesListings() {

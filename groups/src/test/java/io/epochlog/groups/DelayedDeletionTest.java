@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -13,9 +14,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Deletions that their client abandoned between a commit on {@code earlier} and one on {@code later}. */
 class DelayedDeletionTest {
@@ -54,15 +54,25 @@ class DelayedDeletionTest {
         assertThat(client.fetchOffsets()).containsExactly(2L);
     }
 
-    @Test
-    @ExpectedToFail(value = "commit times are kept per topic", withExceptions = AssertionFailedError.class)
-    void offsetDeletionIgnoresLaterCommitOfAnotherPartition() {
+    /** The client of this deletion of partition 0 still waits. Another commits every 500 ms. */
+    @ParameterizedTest
+    @CsvSource({"1, NONE, -1", "0, COORDINATOR_LOAD_IN_PROGRESS, 1"})
+    void offsetDeletionIgnoresOnlyLaterCommitsOfAnotherPartition(
+            int committedIndex, Errors expectedError, long expectedOffset) {
         OffsetClient sharedClient = new OffsetClient(fixture, "billing", "shared", fixture.createTopic("shared", 2));
         sharedClient.commitOffset(1, 0);
         fixture.abandonRequests();
         sharedClient.commitOffset(2, 1);
+        fixture.clientAwaitsResponse = true;
 
-        assertThat(deleteOffsets("shared")).isEqualTo(Errors.NONE);
+        CompletableFuture<Errors> deletion = sendOffsetDeletion("shared");
+        while (!deletion.isDone()) {
+            fixture.simulation.runForMs(500);
+            sharedClient.commitOffset(1, committedIndex);
+        }
+
+        assertThat(deletion.join()).isEqualTo(expectedError);
+        assertThat(sharedClient.fetchOffsets(0)).containsExactly(expectedOffset);
     }
 
     private OffsetClient createClient(String topicName) {
@@ -70,6 +80,10 @@ class DelayedDeletionTest {
     }
 
     private Errors deleteOffsets(String... topicNames) {
+        return fixture.awaitResponse(sendOffsetDeletion(topicNames));
+    }
+
+    private CompletableFuture<Errors> sendOffsetDeletion(String... topicNames) {
         OffsetDeleteRequestData request = new OffsetDeleteRequestData().setGroupId("billing");
         for (String name : topicNames) {
             request.topics()
@@ -77,6 +91,7 @@ class DelayedDeletionTest {
                             .setName(name)
                             .setPartitions(List.of(new OffsetDeleteRequestPartition())));
         }
-        return Errors.forCode(fixture.<OffsetDeleteResponseData>call(request, 0).errorCode());
+        return fixture.<OffsetDeleteResponseData>send(request, 0)
+                .thenApply(response -> Errors.forCode(response.errorCode()));
     }
 }
