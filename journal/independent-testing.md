@@ -58,15 +58,26 @@ connection reset, the client's `_fail_batch` raises "'KafkaConnectionError' obje
 
 An independent reader judged the [changed tests](changed-tests.md).
 
+## On 0.3.1
+
+| Part | Finds | Other results |
+|---|---|---|
+| 30 brokers: the brief's three failures, a rolling restart, moves, 9,950 consumers | None that repeated | No safety violation in 1.5 million acknowledgements; the checker caught 36 of 36 planted errors. Writes stalled for up to 17 s when several replicas were cut at once, which the tester then exempted from its 5 s limit |
+| The life cycle of data | 1: [a full follower's reserve](bug-full-follower-reserve.md) | No loss or duplicate in five histories with 407,000 records. Three failed their checker: two for refused retries that look like documented ones, by samples, and one for a largest timestamp |
+| The fixes that had no tester | 2: retention after a clock jump; a damaged image that confirmed restored controllers | 913a31a0 passed. Three histories had no loss or duplicate, but failed for 372 refused batches, not verified as documented ones. The fixes that were only read above remain untested |
+
+That tester also read 3a4e322a, and found its checks as strict or stricter. It found two Java cases of `DelayedAdminRequestTest` weakened by 913a31a0.
+
 ## Open leads
 
 The `leads-*.md` files have the results of earlier leads.
 
 - @platformatic/kafka 1.35 hangs on both releases; 2.20 works. franz-go keeps failing after a topic's recreation.
-- Reproduced, and without a test: KafkaJS cannot describe settings while it cannot reach the lowest live broker, a regression of 98e014e1; a Java admin client that changes one setting again is disconnected by one broker after another.
-- By reading: since 98e014e1, a delayed DeleteTopics of a connected KafkaJS, sarama, aiokafka or kafka-python client can delete a topic that the same client recreated. 0.3.0 refused it.
-- A controller whose name has two addresses, the first dead, does not rejoin.
 - A secure `cluster start` on emptied controllers printed nothing for 100 s. `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
 - Decoy salts change when `__consumer_offsets` is created and in an upgrade, while real salts do not.
 - By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms; moves ignore the replica limit.
 - A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.
+- Once on 30 brokers: after all nodes were killed and restarted, Java 4.4 group members read nothing from 81 partitions for at least 80 s. No record was lost.
+- Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.
+- The earliest offset may move backward if leadership moves just after a retention round. A full leader exports no large producer snapshot, which could block a rebuild.
+- By reading: above 17 brokers a decommission may choose a dead target; a pipelined Metadata request may let a delayed purge skip its wait.
