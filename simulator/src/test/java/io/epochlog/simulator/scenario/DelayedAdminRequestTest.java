@@ -266,6 +266,22 @@ final class DelayedAdminRequestTest {
 
     @Test
     void dropsSettingThatJavaClientSentBeforeItsTopicFirstExisted() {
+        assertDelayedSettingSparesNewerTopic(200);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void settingOfJavaClientWithLateDisconnectSparesNewerTopic() {
+        assertDelayedSettingSparesNewerTopic(60_000);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void purgeOfJavaClientWithLateDisconnectDeletesNothing() {
+        purgeOnIdleConnectionNeedsAClientThatStillWaits("apache-kafka-java", 60_000, 0);
+    }
+
+    private void assertDelayedSettingSparesNewerTopic(long disconnectDelayMs) {
         KafkaTestClient client = scenario.connectClient(A);
         client.sendSoftwareName("apache-kafka-java");
         scenario.runForMs(3_000);
@@ -277,7 +293,7 @@ final class DelayedAdminRequestTest {
         request.resources().iterator().next().setResourceName("newer");
 
         client.sendRequest(request, 2);
-        scenario.simulation.scheduleMs(200, client::close);
+        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
         scenario.runForMs(1_000);
 
         assertThat(scenario.getImage().findTopic("newer").config().getRetentionMs())
