@@ -26,9 +26,6 @@ public record BrokerContext(
         TimerWheel timers) {
     private static final long MAX_CONTROLLER_TIMEOUT_MS = 120_000;
 
-    /** Below this delay, no client has given up on its request. */
-    private static final long MIN_CLIENT_TIMEOUT_MS = 1_000;
-
     /** The FIN behind a retransmitted request follows within a round trip or one retransmission timeout. */
     private static final long FIN_WAIT_MS = 500;
 
@@ -53,8 +50,7 @@ public record BrokerContext(
      * idle connection, its client may have given up on it, so its disconnect is awaited.
      */
     public void confirmRequestAndRefreshImage(Exchange exchange, Consumer<Boolean> callback) {
-        Session session = exchange.getSession();
-        if (exchange.getStartMs() - session.getLastAnsweredRequestMs() < MIN_CLIENT_TIMEOUT_MS) {
+        if (!exchange.getSession().mayHaveTimedOut(exchange)) {
             refreshImageIfAwaited(exchange, callback);
         } else {
             getLoop().scheduleMs(FIN_WAIT_MS, () -> refreshImageIfAwaited(exchange, callback));

@@ -34,6 +34,9 @@ public final class Session implements ClientSession {
     /** Clients wait for each response until they have authenticated. */
     private static final int MAX_UNAUTHENTICATED_REQUESTS = 2;
 
+    /** Below this delay, no client has given up on its request. */
+    private static final long MIN_CLIENT_TIMEOUT_MS = 1_000;
+
     private final BrokerContext context;
     private final SessionRegistry registry;
     private final FrameDecoder decoder;
@@ -61,6 +64,9 @@ public final class Session implements ClientSession {
     private long unansweredBytes;
     private long unsentBytes;
     private long lastAnsweredRequestMs;
+
+    /** The start of the last answered request that followed an idle period. */
+    private long lastIdleEndMs = Long.MIN_VALUE / 2;
 
     /** Completed exchanges whose responses must not wait for others. */
     private int urgentResponseCount;
@@ -191,6 +197,15 @@ public final class Session implements ClientSession {
     /** Returns when the last answered request started, or when the connection was accepted. */
     long getLastAnsweredRequestMs() {
         return lastAnsweredRequestMs;
+    }
+
+    /** Returns whether {@code exchange} ended an idle period, or may have been delayed together with the request that did. */
+    boolean mayHaveTimedOut(Exchange exchange) {
+        return followsIdlePeriod(exchange) || exchange.getStartMs() - lastIdleEndMs < MIN_CLIENT_TIMEOUT_MS;
+    }
+
+    private boolean followsIdlePeriod(Exchange exchange) {
+        return exchange.getStartMs() - lastAnsweredRequestMs >= MIN_CLIENT_TIMEOUT_MS;
     }
 
     public boolean isTransportCongested() {
@@ -485,6 +500,9 @@ public final class Session implements ClientSession {
         long sentBytes = 0;
         while (!startedExchanges.isEmpty() && startedExchanges.getFirst().isCompleted()) {
             Exchange exchange = startedExchanges.removeFirst();
+            if (followsIdlePeriod(exchange)) {
+                lastIdleEndMs = exchange.getStartMs();
+            }
             lastAnsweredRequestMs = exchange.getStartMs();
             addUnansweredBytes(-exchange.getSizeBytes());
             urgentResponseCount -= exchange.isDelayable() ? 0 : 1;

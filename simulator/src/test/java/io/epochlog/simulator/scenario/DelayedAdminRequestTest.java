@@ -252,6 +252,25 @@ final class DelayedAdminRequestTest {
         assertThat(newClient.deleteRecords(-1)).isEqualTo("logStartOffset=10");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 200, 0", "400, 400, 0", "0, 60000, 10"})
+    void purgeBehindDelayedMetadataRequestWaitsForDisconnect(
+            long arrivalGapMs, long disconnectDelayMs, long expectedStartOffset) {
+        KafkaTestClient client = scenario.connectClient(A);
+        client.sendSoftwareName("librdkafka");
+        scenario.runForMs(3_000);
+        scenario.commitRecords(A, 10);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        client.findLeader();
+        scenario.runForMs(arrivalGapMs);
+        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
+
+        client.deleteRecords(-1);
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(expectedStartOffset);
+    }
+
     @Test
     void purgeKeepsRecordsThatAreCommittedWhileItWaitsForTheController() {
         scenario.commitRecords(A, 10);
