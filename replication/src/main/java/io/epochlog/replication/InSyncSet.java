@@ -198,6 +198,23 @@ final class InSyncSet {
         }
     }
 
+    void sendLogStart() {
+        for (FollowerProgress follower : followers) {
+            Subscription subscription = follower.getSubscription();
+            if (subscription != null) {
+                subscription.sendLogStart();
+            }
+        }
+    }
+
+    /** Returns whether every connected follower, and every live required one, has synced the last {@link #sendLogStart}. */
+    boolean isLogStartDurable() {
+        return followers.stream().allMatch(follower -> {
+            Subscription subscription = follower.getSubscription();
+            return subscription == null ? !(follower.isRequired() && context.controller().getImage().isLive(follower.getIdentity())) : subscription.isLogStartDurable();
+        });
+    }
+
     /** R4: proposes the ISR of the followers that are alive and keeping up, but never one of fewer than two members. */
     void reviewMembers(int minInSyncCount, boolean leaderOverloaded) {
         this.minInSyncCount = minInSyncCount;

@@ -32,6 +32,10 @@ final class Leader implements Role, PartitionLeader {
 
     private static final long EPOCH_REQUEST_INTERVAL_MS = 1_000;
     private static final long REPAIR_TIMEOUT_MS = 5_000;
+
+    /** A follower whose WAL has no space delays an expiry by at most this, so that it still frees space. */
+    private static final long EXPIRY_TIMEOUT_MS = 5_000;
+
     private static final LeaderListener[] NO_LISTENERS = {};
 
     private final LeaderSet leaderSet;
@@ -54,6 +58,11 @@ final class Leader implements Role, PartitionLeader {
     private List<Integer> throttledBrokerIds = List.of();
     private long logStartBarrier;
     private long minLogStartOffset;
+
+    /** The log start of a confirmed expiry that the followers apply before this leader does, or 0. */
+    private long pendingLogStartOffset;
+
+    private long expiryDeadlineMs;
     private OffsetGaps gaps = OffsetGaps.NONE;
     private long nextEpochRequestMs;
     private long lastAppendMs;
@@ -334,7 +343,20 @@ final class Leader implements Role, PartitionLeader {
      * only in favor of a later copy, so its follower must hold that copy first.
      */
     long getLogStartForFollower(long followerOffset) {
-        return internal && followerOffset < logStartBarrier ? 0 : log.getLogStartOffset();
+        return internal && followerOffset < logStartBarrier ? 0 : Math.max(log.getLogStartOffset(), pendingLogStartOffset);
+    }
+
+    /**
+     * R11: deletes the records below {@code offset} on the followers first, so that no successor serves records that this leader
+     * has reported as expired. Ignored while an earlier expiry is pending.
+     */
+    void expireRecords(long offset) {
+        if (!ended && pendingLogStartOffset == 0 && offset > log.getLogStartOffset()) {
+            pendingLogStartOffset = offset;
+            expiryDeadlineMs = context.clock().getActiveMs() + EXPIRY_TIMEOUT_MS;
+            isr.sendLogStart();
+            startWatching();
+        }
     }
 
     /** Returns whether appends must wait, because the local disk or an ISR member's is behind, or for a peer's clock. */
@@ -452,7 +474,16 @@ final class Leader implements Role, PartitionLeader {
     private void reviewRequests() {
         reviewConfirmation();
         appends.failOverdue();
-        setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
+        reviewPendingExpiry();
+        setWatched(pendingLogStartOffset > 0 || !(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
+    }
+
+    private void reviewPendingExpiry() {
+        if (pendingLogStartOffset > 0 && (isr.isLogStartDurable() || context.clock().getActiveMs() >= expiryDeadlineMs)) {
+            long offset = Math.min(pendingLogStartOffset, RetentionTask.findMaxExpiryOffset(log));
+            pendingLogStartOffset = 0;
+            advanceLogStart(offset);
+        }
     }
 
     private void lookUpDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {

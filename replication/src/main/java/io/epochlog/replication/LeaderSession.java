@@ -51,6 +51,7 @@ final class LeaderSession {
     private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
     private final SentPositions sentPositions = new SentPositions();
     private long sentResponseCount;
+    private long durableResponseCount;
     private long sentProbeSequence;
     private final JoinGate joinGate;
     private boolean responseDue;
@@ -140,6 +141,16 @@ final class LeaderSession {
     /** Notes that the follower holds the log up to {@code epoch} and {@code offset} once the next response is durable there. */
     void recordSentPosition(Subscription subscription, int epoch, long offset) {
         sentPositions.addPosition(sentResponseCount + 1, lastFillMs, subscription, epoch, offset);
+    }
+
+    /** Requests a response, and returns the value that {@link #getDurableResponseCount} reaches when the follower has synced it. */
+    long requestNumberedResponse() {
+        requestResponse();
+        return sentResponseCount + 1;
+    }
+
+    long getDurableResponseCount() {
+        return durableResponseCount;
     }
 
     /** Runs {@code onAnswer} once the follower has answered a message that is sent after this call. */
@@ -283,6 +294,7 @@ final class LeaderSession {
         }
         Subscription subscription = new Subscription(this, start.handle(), leader, start.position());
         subscriptions.put(start.handle(), subscription);
+        subscription.sendLogStart();
         subscription.requestRecords();
         recordSentPosition(
                 subscription, start.position().epoch(), start.position().offset());
@@ -294,6 +306,7 @@ final class LeaderSession {
             throw new MalformedDataException(
                     "durableResponseCount=" + responseCount + " exceeds sentResponseCount=" + sentResponseCount);
         }
+        durableResponseCount = responseCount;
         delayMeter.recordAcknowledgement(responseCount, lastContactMs);
         if (sentPositions.hasPositionWithin(responseCount)
                 && lastContactMs - sentPositions.getOldestSentMs()

@@ -87,9 +87,12 @@ final class RetentionTask {
                         context.getLoop().getMonotonicMs(),
                         nowMs,
                         retentionMs);
-        // The log keeps its start while a follower copies the snapshot there.
-        long maxOffset = log.findRetentionOffset(Long.MAX_VALUE, 0, -1);
-        return Math.max(stampedOffset, Math.min(observedOffset, maxOffset));
+        return Math.max(stampedOffset, Math.min(observedOffset, findMaxExpiryOffset(log)));
+    }
+
+    /** {@code log} keeps its start while a follower copies the snapshot there. */
+    static long findMaxExpiryOffset(PartitionLog log) {
+        return log.findRetentionOffset(Long.MAX_VALUE, 0, -1);
     }
 
     /** Returns the end of the last batch with a confirmed stamp of at most {@code maxStampMs}, or 0 if none is found. */
@@ -121,7 +124,7 @@ final class RetentionTask {
      */
     private static void applyExpiry(Expiry expiry) {
         if (expiry.leader().getConfig().equals(expiry.config())) {
-            expiry.leader().advanceLogStart(expiry.offset());
+            expiry.leader().expireRecords(expiry.offset());
         }
     }
 

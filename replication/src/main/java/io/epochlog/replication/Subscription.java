@@ -31,6 +31,7 @@ final class Subscription {
     private long queuedLag;
     private long sentHighWatermark;
     private long sentLogStartOffset;
+    private long logStartResponseNumber;
 
     /** A log start that is known to lie inside the batch at the cursor, or -1. */
     private long coveredLogStartOffset = -1;
@@ -153,6 +154,22 @@ final class Subscription {
                         || sentLogStartOffset != leader.getLogStartForFollower(cursorOffset))) {
             addEntry();
         }
+    }
+
+    /**
+     * Sends the log start in the next response. A follower below it cannot join the ISR yet, and receives it with its records or
+     * a snapshot.
+     */
+    void sendLogStart() {
+        long offset = leader.getLogStartForFollower(cursorOffset);
+        if (offset > 0 && offset <= cursorOffset && leader.getConfig().mayHaveExpiredRecords()) {
+            addEntry();
+            logStartResponseNumber = session.requestNumberedResponse();
+        }
+    }
+
+    boolean isLogStartDurable() {
+        return logStartResponseNumber <= session.getDurableResponseCount();
     }
 
     /** Sends the history entries at the cursor, then batches up to the next entry. */

@@ -159,6 +159,22 @@ final class DamageTest {
     /** The followers empty their logs for the forced leader, which then finds its copy of deleted records damaged. */
     @Test
     void forcedLeaderThatDiscardsDeletedRecordsIsReplacedOnlyByAnOperator() {
+        int discardCount = 0;
+        for (long killDelayMs = 500; killDelayMs <= 800; killDelayMs += 50) {
+            forceLeaderWithDamagedExpiredBatch(killDelayMs);
+            // A follower that answers the repair before it empties its log proves the expiry, and nothing is discarded.
+            if (scenario.getLog(A).getLogStartOffset() == 0) {
+                discardCount++;
+                assertThat(scenario.getLeaderId()).isEqualTo(-1);
+                scenario.forceElection(4, A);
+            }
+            scenario.waitUntil(scenario.cluster::isHealthy);
+            scenario.commitRecords(A, 1);
+        }
+        assertThat(discardCount).isPositive();
+    }
+
+    private void forceLeaderWithDamagedExpiredBatch(long killDelayMs) {
         scenario = new ClusterScenario(5, List.of(REPLICA_IDS));
         scenario.getNode(B).pause();
         IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
@@ -170,7 +186,7 @@ final class DamageTest {
         scenario.commitRecords(B, 4);
         setRetention("1000");
         scenario.waitUntil(() -> scenario.getLog(C).getLogStartOffset() == 8);
-        scenario.runForMs(500);
+        scenario.runForMs(killDelayMs);
         List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
         checkpointAndRestart(List.of(A));
         flipBit(A, Scenario.PARTITION_ID, 2);
@@ -178,11 +194,6 @@ final class DamageTest {
         scenario.forceElection(3, A);
         scenario.startBrokers(B, C);
         scenario.runForMs(15_000);
-        assertThat(scenario.getLeaderId()).isEqualTo(-1);
-
-        scenario.forceElection(4, A);
-        scenario.waitUntil(scenario.cluster::isHealthy);
-        scenario.commitRecords(A, 1);
     }
 
     @Test

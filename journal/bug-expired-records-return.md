@@ -1,0 +1,22 @@
+# Expired records returned after a failover
+
+**Found by** an independent tester (a model), as a lead; then shown in the simulator.
+
+**Symptom.** The leader stated 10 as the earliest offset, and was killed. Its successor stated 0. The guarantees cover only an operator's
+deletion, but a consumer could be told that records were gone which the next leader served.
+
+**Cause.** The leader expired first. Its log start reached the followers up to two ticks later, or never over a cut link, and a follower could
+rejoin the ISR before it.
+
+**Fix.** The leader sends a confirmed expiry to its followers at once, and applies it when they have synced it (`Leader.expireRecords`). The first
+response to a returning follower carries the log start. No message changed.
+
+**Test.** `EarliestOffsetTest`.
+
+**Cost.** The leader expires about 100 ms later, and 5 s later while a follower cannot sync. Without that timeout, a follower whose WAL
+has no space would keep the leader's disk full too.
+
+**Remainder.** The fix does not reach a replica that is down or cut off and is then elected by force or in a recovery, one whose metadata does not
+show the topic's first retention limit yet, or a leader that is elected again after it lost its own unsynced log start. No fix is possible for the first without a controller write
+for each expiry, which is [too many](retention-and-checksums.md#confirming-an-expiry): no running node knows of the expiry, and one clock
+must not expire records. `expiryHoldsAfterAReplicaThatMissedItIsForcedToLead` is expected to fail.

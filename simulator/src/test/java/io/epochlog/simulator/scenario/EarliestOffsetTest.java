@@ -1,0 +1,118 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Leader A expires offsets 0 to 9, and no later leader serves them. */
+final class EarliestOffsetTest {
+    private static final long RETENTION_MS = 5_000;
+
+    private final ClusterScenario scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+
+    @BeforeEach
+    void commitExpiringRecords() {
+        scenario.commitRecords(A, 10);
+        setTopicSetting("retention.ms", RETENTION_MS);
+    }
+
+    @Test
+    void expiryHoldsAfterTheLeaderIsKilled() {
+        waitForExpiry();
+
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+
+        assertThat(listEarliestOffset(B)).isEqualTo("offset=10");
+        assertThat(scenario.connectClient(B).fetchRecords(0, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
+    }
+
+    @Test
+    void expiryHoldsAfterAllReplicasLosePower() {
+        waitForExpiry();
+
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.recoverBrokers(A, B, C);
+
+        assertThat(listEarliestOffset(scenario.getLeaderId())).isEqualTo("offset=10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300, 600, 900})
+    void leaderExposesNoExpiryThatADisconnectedMemberLacks(long isolationDelayMs) {
+        scenario.runForMs(RETENTION_MS - 500 + isolationDelayMs);
+        scenario.partitionNode(A, List.of(B));
+
+        waitForExpiry();
+
+        assertThat(scenario.listIsr())
+                .extracting(brokerId -> scenario.getLog(brokerId).getLogStartOffset())
+                .containsOnly(10L);
+    }
+
+    @Test
+    void followerThatMissedTheExpiryAppliesItBeforeItRejoins() {
+        scenario.getNode(B).kill();
+        waitForExpiry();
+        scenario.getNode(C).kill();
+        scenario.runForMs(2_000);
+
+        scenario.cluster.startNode(B);
+        scenario.waitUntil(() -> scenario.listIsr().contains(B));
+
+        assertThat(scenario.getLog(B).getLogStartOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void leaderWithOnlyDeadMembersStillExpiresRecords() {
+        scenario.commitRecords(A, 1);
+        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.runForMs(2_000);
+        setTopicSetting("retention.bytes", 1);
+
+        scenario.runForMs(2_000);
+
+        assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void expiryHoldsAfterAReplicaThatMissedItIsForcedToLead() {
+        String earliestOffset = Scenario.runSetUp(() -> {
+            scenario.runForMs(1_000);
+            scenario.getNode(C).kill();
+            waitForExpiry();
+            scenario.forceElection(2, C, A, B);
+            return listEarliestOffset(C);
+        });
+
+        assertThat(earliestOffset).isEqualTo("offset=10");
+    }
+
+    private void waitForExpiry() {
+        scenario.waitUntil(() -> scenario.getLog(A).getLogStartOffset() == 10);
+        assertThat(listEarliestOffset(A)).isEqualTo("offset=10");
+    }
+
+    private String listEarliestOffset(int brokerId) {
+        return scenario.connectClient(brokerId).listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    }
+
+    private void setTopicSetting(String key, long value) {
+        ControllerRequest request = new ControllerRequest.AlterTopicSettings(
+                Scenario.TOPIC_ID, Map.of(key, String.valueOf(value)), List.of(), false);
+        assertThat(scenario.callController(A, request)).isInstanceOf(ControllerReply.Success.class);
+    }
+}
