@@ -21,7 +21,7 @@ named in such a row already existed.
 | Two producer snapshots are lost, and the third replica is dead | Known producers wait until it returns or is unassigned, since it may hold the state | Read |
 | Delayed DeleteGroups, OffsetDelete, ACL, user and forced-election requests | `ChangeOrder` covers the last three; the README lists what remains | Read; [delayed requests](bug-delayed-admin-request.md) |
 | `mustDiscardSuffix` takes any lagging replica as a witness after a forced election | Only for the forced leader itself, and nothing is then elected without an operator | `DamageTest.forcedLeaderThatDiscardsDeletedRecordsIsReplacedOnlyByAnOperator` |
-| An unassigned replica with a pruned lineage | Showed; [open](bug-unassigned-tail-without-lineage.md) | `PrunedEpochScenarioTest` |
+| An unassigned replica with a pruned lineage | Showed; [fixed](bug-unassigned-tail-without-lineage.md) | `PrunedEpochScenarioTest` |
 | A forced leader quarantines its whole log | Only if it leaves the lineage below its own history, so that it holds no record of the lineage | Read |
 | Forced elections at both feature versions | See W7 | Read |
 | DescribeConfigs repeats resources | Gone: `mergeResources` | Read |
@@ -53,7 +53,7 @@ named in such a row already existed.
 |---|---|---|
 | L8 | Fixed | `DamageTest.emptiedMemberIsNoEvidenceThatADamagedBatchIsUncommitted`; passed on real processes |
 | L17, X15 | Fixed while the brokers run; no fix is possible for a jump while they are down; open for a restart after the jump | [Jump of all clocks](bug-jump-of-all-clocks.md). [Two clocks](bug-retention-after-clock-error.md) are fixed for epochs that last `retention.ms`. That nothing expires without a quorum is allowed by the brief, which asks for no expiry |
-| L19, X7 | Dropping what the forced leader lacks is the operator's explicit choice. Dropping what it holds is fixed, except for one case without a possible fix and one open case. The unassigned replica's uncommitted tail is open | [Lost lineage](bug-lost-lineage.md), [unassigned replica](bug-unassigned-tail-without-lineage.md) |
+| L19, X7 | Dropping what the forced leader lacks is the operator's explicit choice. Dropping what it holds is fixed, except for one case without a possible fix and one open case. The unassigned replica's uncommitted tail is fixed | [Lost lineage](bug-lost-lineage.md), [unassigned replica](bug-unassigned-tail-without-lineage.md) |
 | W6 | Fixed | `LostLineageTest.divergenceStaysExact`; passed on real processes |
 | W7, X19 | Fixed for elections with a gap. Forcing one before feature version 2 is the operator's explicit choice | `PrunedEpochScenarioTest.divergenceStaysExactAfterLineageAndHistoryArePruned`. The upper bound concerns only expired positions, which get `OFFSET_OUT_OF_RANGE` and have not diverged (`retainedPositionsStayExactAndExpiredOnesAreOutOfRange`). Elections at both versions were only read: the consumer gets an error or an offset below the log start |
 | W11 | Fixed | `MissedExpiryTest` |

@@ -26,6 +26,7 @@ final class DivergenceLookup {
     private boolean forConsumer;
     private boolean forLeader;
     private boolean forced;
+    private Runnable onMissingLineage = () -> {};
 
     /** {@code callback} gets the end of the common prefix, with epoch -1 if there is none, or null if no controller answers. */
     DivergenceLookup(ReplicationContext context, PartitionLog log, Consumer<@Nullable LogPosition> callback) {
@@ -48,8 +49,13 @@ final class DivergenceLookup {
         start(epoch);
     }
 
-    /** R16: if the lineage is lost, any record of a log that is about to be deleted may be a forced election's last copy. */
-    void startForDeletion(int epoch, int lastForcedEpoch) {
+    /**
+     * R16: if the lineage is lost, any record of a log that is about to be deleted may be a forced election's last copy.
+     *
+     * @param missingLineageListener runs before the callback if the lineage is pruned or lost, so that the result can be too high
+     */
+    void startForDeletion(int epoch, int lastForcedEpoch, Runnable missingLineageListener) {
+        onMissingLineage = missingLineageListener;
         long startOffset = log.getLogStartOffset();
         lostLineageResult = new LogPosition(log.getEpochHistory().findEpochAt(startOffset), startOffset);
         lostLineageEpoch = lostLineageResult.epoch() < lastForcedEpoch ? getFirstEpochOfGeneration() : 0;
@@ -98,6 +104,7 @@ final class DivergenceLookup {
             return;
         }
         if (entries.isEmpty()) {
+            onMissingLineage.run();
             // The epoch never started, so no record carries it: it only bounds the consumer's true epoch.
             completeWithEpochEnd(epoch);
             return;
@@ -141,6 +148,7 @@ final class DivergenceLookup {
 
     private void handlePrunedLineage(int epoch, int pinnedEpoch) {
         context.metrics().prunedEpochLookups.increment();
+        onMissingLineage.run();
         PartitionState state = findState();
         if (state == null) {
             callback.accept(null);

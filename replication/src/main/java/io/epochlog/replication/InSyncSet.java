@@ -211,7 +211,9 @@ final class InSyncSet {
     boolean isLogStartDurable() {
         return followers.stream().allMatch(follower -> {
             Subscription subscription = follower.getSubscription();
-            return subscription == null ? !(follower.isRequired() && context.controller().getImage().isLive(follower.getIdentity())) : subscription.isLogStartDurable();
+            return subscription == null
+                    ? !(follower.isRequired() && context.controller().getImage().isLive(follower.getIdentity()))
+                    : subscription.isLogStartDurable();
         });
     }
 

@@ -343,7 +343,9 @@ final class Leader implements Role, PartitionLeader {
      * only in favor of a later copy, so its follower must hold that copy first.
      */
     long getLogStartForFollower(long followerOffset) {
-        return internal && followerOffset < logStartBarrier ? 0 : Math.max(log.getLogStartOffset(), pendingLogStartOffset);
+        return internal && followerOffset < logStartBarrier
+                ? 0
+                : Math.max(log.getLogStartOffset(), pendingLogStartOffset);
     }
 
     /**
@@ -475,11 +477,13 @@ final class Leader implements Role, PartitionLeader {
         reviewConfirmation();
         appends.failOverdue();
         reviewPendingExpiry();
-        setWatched(pendingLogStartOffset > 0 || !(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
+        setWatched(pendingLogStartOffset > 0
+                || !(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
     }
 
     private void reviewPendingExpiry() {
-        if (pendingLogStartOffset > 0 && (isr.isLogStartDurable() || context.clock().getActiveMs() >= expiryDeadlineMs)) {
+        if (pendingLogStartOffset > 0
+                && (isr.isLogStartDurable() || context.clock().getActiveMs() >= expiryDeadlineMs)) {
             long offset = Math.min(pendingLogStartOffset, RetentionTask.findMaxExpiryOffset(log));
             pendingLogStartOffset = 0;
             advanceLogStart(offset);

@@ -20,11 +20,15 @@ final class LineageTruncation implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(LineageTruncation.class);
     private static final long RETRY_INTERVAL_MS = 100;
 
+    /** A recovery election removes committed batches only if two disks dropped them, which goes undetected for about 1 s. */
+    private static final long UNCERTAIN_TAIL_MS = 60_000;
+
     private final ReplicationContext context;
     private final Replica replica;
     private final PartitionLog log;
     private final PartitionState state;
     private final Runnable onDurable;
+    private boolean tailUncertain;
     private boolean closed;
 
     /** {@code onDurable} never runs inside {@link #start}, nor after {@link #close}. */
@@ -88,9 +92,14 @@ final class LineageTruncation implements Role {
             if (state.replicas().contains(context.identity().brokerId())) {
                 lookup.startForLeader(epoch, isForcedLeader(context, state));
             } else {
-                lookup.startForDeletion(epoch, state.lastForcedEpoch());
+                lookup.startForDeletion(epoch, state.lastForcedEpoch(), this::handleMissingLineage);
             }
         }
+    }
+
+    /** A recovery election leaves no offset gap, so only the lineage shows what it removed from a log that missed it. */
+    private void handleMissingLineage() {
+        tailUncertain = log.getEpochHistory().getLastEpoch() < state.lastRecoveryEpoch();
     }
 
     private void handleDivergence(@Nullable LogPosition divergence) {
@@ -100,7 +109,7 @@ final class LineageTruncation implements Role {
         if (divergence == null) {
             context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
         } else if (divergence.equals(log.getEndPosition()) || isCopyRequired(divergence)) {
-            completeWhenDurable();
+            quarantineUncertainTail();
         } else if (divergence.offset() < log.getLogStartOffset()
                 && state.replicas().contains(context.identity().brokerId())) {
             // P4: this log is about to lead, and must still recognize retries of deleted batches.
@@ -136,9 +145,9 @@ final class LineageTruncation implements Role {
                 && divergence.offset() == log.getLogStartOffset()
                 && !state.replicas().contains(context.identity().brokerId());
         if (divergence.offset() < log.getLogStartOffset() || unassignedAtStart) {
-            replica.replaceLog(divergence, state, replacement, this::completeWhenDurable);
+            replica.replaceLog(divergence, state, replacement, this::quarantineUncertainTail);
         } else {
-            replica.truncateLog(divergence, state, this::completeWhenDurable);
+            replica.truncateLog(divergence, state, this::quarantineUncertainTail);
         }
     }
 
@@ -146,6 +155,16 @@ final class LineageTruncation implements Role {
     private LogSnapshot createEmptyLog(long offset) {
         return new LogSnapshot(
                 offset, log.getEpochHistory().listEntriesBelow(offset), LogSnapshot.EMPTY.producerState());
+    }
+
+    /** The tail stays in the log until its deletion, because it may be committed, and the unassignment may not be stable. */
+    private void quarantineUncertainTail() {
+        if (closed || !tailUncertain) {
+            completeWhenDurable();
+            return;
+        }
+        long offset = log.findRetentionOffset(log.findLastAppendTimeMs(Long.MAX_VALUE), UNCERTAIN_TAIL_MS, -1);
+        log.quarantineSuffix(offset, replica.beginRewrite(this::completeWhenDurable));
     }
 
     /** Otherwise a power loss could restore the removed tail after the controller has recorded a start below it. */

@@ -95,6 +95,9 @@ public interface PartitionLog {
      */
     void truncate(LogPosition position, boolean quarantine, Runnable onApplied);
 
+    /** Copies the batches from {@code offset} on to quarantine, and keeps them. {@code onSaved} is as for {@link #truncate}. */
+    void quarantineSuffix(long offset, Runnable onSaved);
+
     /** Raises the high watermark, if {@code offset} is higher. It may pass the durable position. */
     void advanceHighWatermark(long offset);
 

@@ -173,6 +173,12 @@ final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public void quarantineSuffix(long offset, Runnable onSaved) {
+        checkNotDeleted();
+        removeSuffix(offset, true, () -> {}, onSaved);
+    }
+
+    @Override
     public void advanceHighWatermark(long offset) {
         if (offset > getHighWatermark()) {
             if (offset > getLogEndOffset()) {

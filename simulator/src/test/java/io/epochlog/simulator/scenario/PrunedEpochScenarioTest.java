@@ -22,6 +22,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -250,30 +251,35 @@ final class PrunedEpochScenarioTest {
         assertThat(endOffset).isEqualTo(5 + EPOCH_COUNT);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void unassignedReplicaOlderThanTheLineageQuarantinesWhatARecoveryElectionRemoved() throws IOException {
-        Scenario.runSetUp(() -> {
-            startWithShortLineage();
-            scenario.partitionNode(A, List.of(B, C));
-            scenario.sendRecords(A, 4);
-            scenario.awaitLog("1:[0,7)", A);
-            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
-            scenario.simulation.getNetwork().unblockAllLinks();
-            scenario.startBrokers(B, C);
-            scenario.waitUntil(() -> scenario.getState().lastRecoveryEpoch() >= 0);
-            runEpochs(scenario.getLeaderId(), EPOCH_COUNT);
-            scenario.callController(
-                    B, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(B, C, Scenario.D)));
-            scenario.waitUntil(() -> !scenario.getState().replicas().contains(A));
-            scenario.runForMs(1_000);
+    @ParameterizedTest
+    @CsvSource({"0, 0", "100, 61000"})
+    void unassignedReplicaOlderThanTheLineageQuarantinesWhatARecoveryElectionRemoved(
+            int epochCount, long committedAgeMs) throws IOException {
+        startWithShortLineage();
+        scenario.runForMs(committedAgeMs);
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 4);
+        scenario.awaitLog("1:[0,7)", A);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.simulation.getNetwork().unblockAllLinks();
 
-            scenario.startBrokers(A);
-            scenario.waitUntil(() -> scenario.findLog(A, Scenario.PARTITION_ID) == null);
-            return null;
-        });
+        unassignFirstLeaderAfterRecoveryElection(epochCount);
 
         assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,7)");
+    }
+
+    /** Without a lineage, broker A cannot tell whether the other two disks dropped these synced batches. */
+    @Test
+    void unassignedReplicaOlderThanTheLineageQuarantinesItsLastCommittedBatches() throws IOException {
+        startWithShortLineage();
+        scenario.runForMs(61_000);
+        scenario.commitRecords(A, 4);
+        scenario.commitRecords(A, 1);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+
+        unassignFirstLeaderAfterRecoveryElection(EPOCH_COUNT);
+
+        assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,7)", "[7,8)");
     }
 
     @Test
@@ -321,6 +327,19 @@ final class PrunedEpochScenarioTest {
         scenario.runForMs(10_000);
 
         assertThat(scenario.findLog(C, new PartitionId(topicId, 0))).isNull();
+    }
+
+    /** Requires that all replicas are down. Returns once broker A has deleted its log. */
+    private void unassignFirstLeaderAfterRecoveryElection(int epochCount) {
+        scenario.startBrokers(B, C);
+        scenario.waitUntil(() -> scenario.getState().lastRecoveryEpoch() >= 0);
+        runEpochs(scenario.getLeaderId(), epochCount);
+        scenario.callController(B, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(B, C, Scenario.D)));
+        scenario.waitUntil(() -> !scenario.getState().replicas().contains(A));
+        scenario.runForMs(1_000);
+
+        scenario.startBrokers(A);
+        scenario.waitUntil(() -> scenario.findLog(A, Scenario.PARTITION_ID) == null);
     }
 
     /** Replaces the cluster by one whose lineage keeps only 64 epochs while a replica is absent. */
