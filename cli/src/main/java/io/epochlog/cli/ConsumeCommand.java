@@ -8,11 +8,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -99,6 +101,9 @@ final class ConsumeCommand implements Callable<Integer> {
     @Nullable
     String keySeparator;
 
+    /** A commit without arguments omits these positions, since their epochs await validation. */
+    private final Map<TopicPartition, OffsetAndMetadata> rewoundPositions = new HashMap<>();
+
     private long printedCount;
 
     /** Whether the consumer is polling, which it does only after all earlier records were written out. */
@@ -117,7 +122,7 @@ final class ConsumeCommand implements Callable<Integer> {
         CountDownLatch closed = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> waitForClose(closed), "consumer-close"));
         try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
-            Map<TopicPartition, Long> endOffsets = stopsAtEnd ? consumer.endOffsets(partitions) : Map.of();
+            EndCondition end = stopsAtEnd ? new EndCondition(consumer, partitions, () -> commitPositions(consumer)) : null;
             selectStartPosition(consumer, partitions);
             // Unlike System.out, this stream reports a failed write, such as to a closed pipe.
             printRecords(
@@ -129,7 +134,7 @@ final class ConsumeCommand implements Callable<Integer> {
                             () -> !fetchTopicId().equals(topicId),
                             command.commandLine().getErr()),
                     new RecordPrinter(new FileOutputStream(FileDescriptor.out), output.isJson(), keySeparator),
-                    endOffsets);
+                    end);
         } finally {
             closed.countDown();
         }
@@ -217,13 +222,13 @@ final class ConsumeCommand implements Callable<Integer> {
             KafkaConsumer<byte[], byte[]> consumer,
             ConsumerPositions positions,
             RecordPrinter printer,
-            Map<TopicPartition, Long> endOffsets)
+            @Nullable EndCondition end)
             throws IOException {
         long lastRecordNanos = System.nanoTime();
         while (printedCount < maxRecordCount && !JvmShutdown.isInProgress()) {
             ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
             try {
-                if (hasReachedEnd(consumer, endOffsets)) {
+                if (end != null && end.hasReachedEnd()) {
                     break;
                 }
                 polling = true;
@@ -237,18 +242,20 @@ final class ConsumeCommand implements Callable<Integer> {
                 positions.recordDelivery(records.partitions());
                 printBatch(consumer, printer, records);
                 lastRecordNanos = System.nanoTime();
+                if (end != null) {
+                    end.recordDelivery();
+                }
             }
             Duration idleTime = Duration.ofNanos(System.nanoTime() - lastRecordNanos);
             if (idleTimeout != null && idleTime.compareTo(idleTimeout) >= 0) {
                 break;
             }
-            if (stopsAtEnd && idleTime.compareTo(connection.getTimeout()) >= 0) {
-                throw new CommandException(
-                        "the end of topic '%s' was not reached: no record arrived for %d ms (see --timeout; on a slow network, raise request.timeout.ms with --command-config)"
-                                .formatted(topic, idleTime.toMillis()));
+            if (end != null) {
+                end.checkProgress(topic, connection.getTimeout());
             }
         }
         if (groupId != null) {
+            consumer.commitSync(rewoundPositions);
             consumer.commitSync();
         }
     }
@@ -257,13 +264,18 @@ final class ConsumeCommand implements Callable<Integer> {
             KafkaConsumer<byte[], byte[]> consumer, RecordPrinter printer, ConsumerRecords<byte[], byte[]> records)
             throws IOException {
         for (TopicPartition partition : records.partitions()) {
+            Optional<Integer> printedEpoch = Optional.empty();
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
                 if (printedCount == maxRecordCount) {
                     // Rewinding keeps the records that were fetched but not printed out of the commit.
-                    consumer.seek(partition, record.offset());
+                    // Without an epoch, neither a recreation nor a forced election could be detected at that position.
+                    OffsetAndMetadata position = new OffsetAndMetadata(record.offset(), printedEpoch.or(record::leaderEpoch), "");
+                    consumer.seek(partition, position);
+                    rewoundPositions.put(partition, position);
                     break;
                 }
                 printer.printRecord(record);
+                printedEpoch = record.leaderEpoch();
                 printedCount++;
             }
         }
@@ -290,14 +302,6 @@ final class ConsumeCommand implements Callable<Integer> {
         } catch (KafkaException e) {
             command.commandLine().getErr().println("warning: cannot commit before a rebalance: " + e.getMessage());
         }
-    }
-
-    private boolean hasReachedEnd(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets) {
-        Set<TopicPartition> assignment = consumer.assignment();
-        return stopsAtEnd
-                && !assignment.isEmpty()
-                && assignment.stream()
-                        .allMatch(partition -> consumer.position(partition) >= endOffsets.getOrDefault(partition, 0L));
     }
 
     private void waitForClose(CountDownLatch closed) {

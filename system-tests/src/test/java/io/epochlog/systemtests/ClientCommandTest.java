@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -185,6 +187,46 @@ class ClientCommandTest {
     }
 
     @Test
+    void consumeCommitsLeaderEpochWhenMaxMessagesEndsInsideABatch() throws Exception {
+        String topic = clients.createTopic("partial-batch", 1);
+        clients.produceRecords(topic, 100);
+
+        CLUSTER.runCommand("consume", topic, "--group", topic, "--from-beginning", "--max-messages", "7")
+                .assertSuccess();
+
+        try (Admin admin = clients.createAdmin()) {
+            OffsetAndMetadata committed = admin.listConsumerGroupOffsets(topic)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .get(new TopicPartition(topic, 0));
+            assertThat(committed.offset()).isEqualTo(7);
+            assertThat(committed.leaderEpoch()).isPresent();
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void consumeUntilEndReadsPartitionThatAnotherMemberLeavesUnread() throws Exception {
+        String topic = clients.createTopic("shared-end", 2);
+        List<LogRecord> records = clients.produceRecords(topic, 100);
+        try (KafkaConsumer<String, String> other = clients.createConsumer(Map.of(
+                "group.id", topic, "group.protocol", "classic", "enable.auto.commit", false))) {
+            other.subscribe(List.of(topic));
+            waitForAssignment(other, 2);
+            try (TestProcess consumer = CLUSTER.createCommand(
+                            "consume", topic, "--group", topic, "--from-beginning", "--until-end", "--timeout", "90s")
+                    .start()) {
+                waitForAssignment(other, 1);
+                assertThat(Polling.waitUntil(StockClients.TIMEOUT, () -> hasCommittedOffset(topic)))
+                        .isTrue();
+                other.unsubscribe();
+
+                assertThat(consumer.waitForExit().assertSuccess().getLines()).hasSameSizeAs(records);
+            }
+        }
+    }
+
+    @Test
     void consumeStartsAtTheEndByDefault() throws Exception {
         String topic = clients.createTopic("default-start", 1);
         clients.produceRecords(topic, 10);
@@ -294,6 +336,14 @@ class ClientCommandTest {
                 .addArguments(Installation.createCommand("completion").toArray(String[]::new))
                 .run()
                 .assertFailure("standard output is incomplete");
+    }
+
+    private static void waitForAssignment(KafkaConsumer<String, String> consumer, int partitionCount) {
+        assertThat(Polling.waitUntil(StockClients.TIMEOUT, () -> {
+                    consumer.poll(StockClients.POLL_TIMEOUT);
+                    return consumer.assignment().size() == partitionCount;
+                }))
+                .isTrue();
     }
 
     private boolean hasCommittedOffset(String groupId) {
