@@ -161,6 +161,7 @@ final class ClassicGroupApi {
         // A member's metadata lists its partitions, and so varies between rebalances.
         machine.checkAdmission(replacedProtocols == null ? addedBytes : 0);
         requireKnownProtocols(machine, context, request);
+        machine.getMigratingPositions().prepareJoin(request);
         boolean wasConsumerGroup = machine.findGroup() instanceof ConsumerGroup;
         CoordinatorResult<Boolean, CoordinatorRecord> result =
                 machine.getStateMachine().classicGroupJoin(context, request, reply, true);
@@ -172,9 +173,9 @@ final class ClassicGroupApi {
             machine.startRebalance(group, "the group has migrated to the classic protocol");
         }
         machine.applyResult(result);
+        machine.getRetainedPartitions().recordJoin(request.memberId());
         if (machine.findGroup() instanceof ClassicGroup group) {
             machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
-            machine.getRetainedPartitions().recordJoin(request.memberId());
             if (replacedProtocols != null && request.memberId().isEmpty()) {
                 machine.recordDepartures();
                 if (reply.isDone() && reply.join().errorCode() == Errors.NONE.code()) {

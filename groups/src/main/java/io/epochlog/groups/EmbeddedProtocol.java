@@ -1,6 +1,8 @@
 package io.epochlog.groups;
 
 import java.nio.ByteBuffer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
@@ -35,6 +37,13 @@ final class EmbeddedProtocol {
     /** Returns null if {@code bytes} are malformed, and throws INVALID_REQUEST if they have too many names. */
     static @Nullable ConsumerProtocolSubscription parseSubscription(byte[] bytes) {
         return parseMessage(bytes, new ConsumerProtocolSubscription());
+    }
+
+    /** A malformed subscription has none. */
+    static Stream<TopicPartition> parseOwnedPartitions(byte[] subscriptionBytes) {
+        return Stream.ofNullable(parseSubscription(subscriptionBytes))
+                .flatMap(subscription -> subscription.ownedPartitions().stream())
+                .flatMap(topic -> topic.partitions().stream().map(index -> new TopicPartition(topic.topic(), index)));
     }
 
     static @Nullable ConsumerProtocolAssignment parseAssignment(byte[] bytes) {

@@ -11,6 +11,8 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,8 @@ final class GenerationTopicIds {
     private final GroupMachine machine;
     private final Map<String, Uuid> topicIdsByName = new LinkedHashMap<>();
     private int generationId = -1;
+    /** The group as of its last records, if it used KIP-848. A migration to the classic protocol leaves it unchanged. */
+    private @Nullable ConsumerGroup consumerGroup;
 
     GenerationTopicIds(GroupMachine machine) {
         this.machine = machine;
@@ -45,7 +49,9 @@ final class GenerationTopicIds {
                 || value.members().isEmpty()) {
             return record;
         }
-        if (generationId != group.generationId()) {
+        if (consumerGroup != null) {
+            startMigratedGeneration(group, consumerGroup);
+        } else if (generationId != group.generationId()) {
             machine.getRetainedPartitions().startGeneration(value, this::isTopicDeleted);
             startGeneration(group);
         }
@@ -65,7 +71,12 @@ final class GenerationTopicIds {
         }
     }
 
-    private boolean isTopicDeleted(String topicName) {
+    /** Must follow the load, and every operation that logs records. */
+    void recordGroupType() {
+        consumerGroup = machine.findGroup() instanceof ConsumerGroup group ? group : null;
+    }
+
+    boolean isTopicDeleted(String topicName) {
         Uuid topicId = topicIdsByName.get(topicName);
         return topicId != null && machine.getTopics().isTopicDeleted(topicId);
     }
@@ -75,6 +86,21 @@ final class GenerationTopicIds {
         topicIdsByName.clear();
         for (String name : group.subscribedTopics().orElse(Set.of())) {
             machine.getTopics().topicMetadata(name).ifPresent(topic -> topicIdsByName.put(topic.name(), topic.id()));
+        }
+    }
+
+    /** No member has rejoined yet, so a deleted topic that one is assigned belongs to this generation. */
+    private void startMigratedGeneration(ClassicGroup group, ConsumerGroup previousGroup) {
+        machine.getRetainedPartitions()
+                .startMigratedGeneration(machine.getMigratingPositions().drainPartitions(group));
+        startGeneration(group);
+        for (ConsumerGroupMember member : previousGroup.members().values()) {
+            if (group.hasMember(member.memberId())) {
+                for (String name : member.subscribedTopicNames()) {
+                    RecreatedTopicGuard.findPredecessorId(machine.getTopics(), member, name)
+                            .ifPresent(topicId -> topicIdsByName.put(name, topicId));
+                }
+            }
         }
     }
 

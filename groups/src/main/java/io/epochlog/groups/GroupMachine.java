@@ -45,6 +45,7 @@ final class GroupMachine {
     private final AssignmentAcknowledgements acknowledgements;
     private final GenerationTopicIds generationTopicIds = new GenerationTopicIds(this);
     private final RetainedPartitions retainedPartitions = new RetainedPartitions();
+    private final MigratingPositions migratingPositions = new MigratingPositions(this);
     private final SilentMembers silentMembers;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
@@ -78,7 +79,9 @@ final class GroupMachine {
                 value.setAssignmentTimestamp(0);
             }
             replayRecord(entry.getRecord());
+            migratingPositions.loadRecord(entry.getRecord());
         }
+        generationTopicIds.recordGroupType();
         if (findGroup() == null && shard.getOffsets().getGroupIds().contains(groupId)) {
             manager.replay(
                     new GroupMetadataKey().setGroup(groupId),
@@ -125,6 +128,7 @@ final class GroupMachine {
                     ClassicMembership.markPendingRebalance(findGroup(), record);
                     heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
                     regexes.observeRecord(record);
+                    migratingPositions.updateRecord(record);
                     if (record.value() == null && record.key() instanceof ConsumerGroupMemberMetadataKey key) {
                         handleConsumerMemberRemoval(key.memberId());
                     }
@@ -133,6 +137,7 @@ final class GroupMachine {
                         .addRecords(result.records().stream()
                                 .map(generationTopicIds::addTopicIds)
                                 .toList());
+                generationTopicIds.recordGroupType();
             } catch (ApiException exception) {
                 throw new IllegalStateException("Cannot apply the records of a group operation", exception);
             }
@@ -248,6 +253,10 @@ final class GroupMachine {
         return retainedPartitions;
     }
 
+    MigratingPositions getMigratingPositions() {
+        return migratingPositions;
+    }
+
     SilentMembers getSilentMembers() {
         return silentMembers;
     }
@@ -296,6 +305,7 @@ final class GroupMachine {
                         0)
                 + regexes.getHeapBytes()
                 + retainedPartitions.getHeapBytes()
+                + migratingPositions.getHeapBytes()
                 + (findGroup() instanceof ConsumerGroup group
                         ? (long) SUBSCRIBED_TOPIC_BYTES
                                 * group.subscribedTopicNames().size()
@@ -310,6 +320,7 @@ final class GroupMachine {
 
     private void handleConsumerMemberRemoval(String memberId) {
         acknowledgements.removeMember(memberId);
+        retainedPartitions.removeMember(memberId);
         if (findGroup() instanceof ClassicGroup) {
             // Kafka's migration leaves them running, so they would expel the member after the next migration.
             KafkaInternals.cancelTimers(manager, groupId, memberId);

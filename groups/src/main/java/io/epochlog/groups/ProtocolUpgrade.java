@@ -46,6 +46,7 @@ final class ProtocolUpgrade {
         }
         Map<String, byte[]> originalAssignments = group.groupAssignment();
         try {
+            machine.getMigratingPositions().prepareUpgrade(group);
             correctAssignments();
             T response = join.get();
             machine.recordUpgrade();

@@ -6,12 +6,14 @@ import io.epochlog.groups.offsets.OffsetStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -28,24 +30,39 @@ record RecreatedTopicGuard(
     /** Corrects {@code commit}, whose member has been validated, and its part of the response. */
     void checkCommit(OffsetChange commit) {
         ConsumerGroupMember member = machine.findConsumerMember(memberId);
-        if (member != null && mayOwnPredecessor(member, commit.topicId())) {
+        if (member != null
+                && findPredecessorId(machine.getTopics(), member, commit.topicName())
+                        .isPresent()) {
             refuseUnprovenPositions(
                     commit,
                     _ -> true,
                     member.useClassicProtocol() ? Errors.REBALANCE_IN_PROGRESS : Errors.OFFSET_OUT_OF_RANGE);
+        } else if (member != null) {
+            checkMigratingCommit(commit);
         } else if (machine.findGroup() instanceof ClassicGroup group && group.hasMember(memberId)) {
             checkClassicCommit(group, commit);
+        }
+    }
+
+    private void checkMigratingCommit(OffsetChange commit) {
+        Set<TopicPartition> partitions = machine.getMigratingPositions().getPartitions(memberId);
+        if (!partitions.isEmpty()
+                && refuseUnprovenPositions(
+                        commit,
+                        entry -> partitions.contains(new TopicPartition(commit.topicName(), entry.partitionIndex())),
+                        Errors.ILLEGAL_GENERATION)) {
+            addStartOffsets(commit);
+            machine.getRetainedPartitions().fenceMember(memberId);
         }
     }
 
     private void checkClassicCommit(ClassicGroup group, OffsetChange commit) {
         boolean isRecreated = machine.getGenerationTopicIds().isRecreated(commit.topicName(), commit.topicId());
         RetainedPartitions retained = machine.getRetainedPartitions();
-        Errors error = selectError(group);
-        if (refuseUnprovenPositions(
-                commit,
-                entry -> isRecreated || retained.containsPartition(commit.topicName(), entry.partitionIndex()),
-                error)) {
+        Predicate<CommittedOffset> isRetained =
+                entry -> retained.containsPartition(commit.topicName(), entry.partitionIndex());
+        Errors error = commit.offsets().stream().anyMatch(isRetained) ? Errors.ILLEGAL_GENERATION : selectError(group);
+        if (refuseUnprovenPositions(commit, entry -> isRecreated || isRetained.test(entry), error)) {
             addStartOffsets(commit);
             if (error == Errors.ILLEGAL_GENERATION) {
                 retained.fenceMember(memberId);
@@ -63,12 +80,17 @@ record RecreatedTopicGuard(
                 : Errors.REBALANCE_IN_PROGRESS;
     }
 
-    private boolean mayOwnPredecessor(ConsumerGroupMember member, Uuid topicId) {
-        return !member.assignedPartitions().containsKey(topicId)
-                && !member.partitionsPendingRevocation().containsKey(topicId)
-                && Stream.of(member.assignedPartitions(), member.partitionsPendingRevocation())
-                        .flatMap(partitions -> partitions.keySet().stream())
-                        .anyMatch(machine.getTopics()::isTopicDeleted);
+    /** Returns a deleted topic of the member that may have had {@code topicName}. The metadata keeps no deleted names. */
+    static Optional<Uuid> findPredecessorId(TopicCatalog topics, ConsumerGroupMember member, String topicName) {
+        Uuid topicId = topics.topicMetadata(topicName).map(topic -> topic.id()).orElse(Uuid.ZERO_UUID);
+        if (member.assignedPartitions().containsKey(topicId)
+                || member.partitionsPendingRevocation().containsKey(topicId)) {
+            return Optional.empty();
+        }
+        return Stream.of(member.assignedPartitions(), member.partitionsPendingRevocation())
+                .flatMap(partitions -> partitions.keySet().stream())
+                .filter(topics::isTopicDeleted)
+                .findFirst();
     }
 
     /**

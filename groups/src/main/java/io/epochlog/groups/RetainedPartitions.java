@@ -4,20 +4,19 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
-import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 
 /**
- * The partitions that the members of a {@code cooperative-sticky} group have owned, with their positions, through every
+ * The partitions that the members of a cooperative classic group have owned, with their positions, through every
  * rebalance since their topic was deleted. The group's record holds them in a tagged field, which earlier releases ignore.
  * Confined to the group thread.
  */
@@ -25,7 +24,10 @@ final class RetainedPartitions {
     /** Follows the tag of {@link GenerationTopicIds}. */
     private static final int TAG = 10_001;
 
-    private static final int PARTITION_BYTES = 80;
+    static final int PARTITION_BYTES = 80;
+
+    /** A member with one of these may report partitions whose positions it has dropped. */
+    private static final Set<String> EAGER_ASSIGNOR_NAMES = Set.of("range", "roundrobin", "sticky");
 
     private final Set<String> fencedMemberIds = new HashSet<>();
     private Set<TopicPartition> partitions = Set.of();
@@ -48,24 +50,38 @@ final class RetainedPartitions {
         fencedMemberIds.remove(memberId);
     }
 
+    void removeMember(String memberId) {
+        fencedMemberIds.remove(memberId);
+    }
+
     /** {@code isTopicDeleted} tests whether the topic that had a name in the previous generation was deleted. */
     void startGeneration(GroupMetadataValue value, Predicate<String> isTopicDeleted) {
         fencedMemberIds.clear();
-        if (!CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME.equals(value.protocol())
+        if (value.protocol() == null
+                || EAGER_ASSIGNOR_NAMES.contains(value.protocol())
                 || !ConsumerProtocol.PROTOCOL_TYPE.equals(value.protocolType())) {
             partitions = Set.of();
             return;
         }
         partitions = value.members().stream()
-                .map(member -> EmbeddedProtocol.parseSubscription(member.subscription()))
-                .filter(Objects::nonNull)
-                .flatMap(subscription -> subscription.ownedPartitions().stream())
-                .flatMap(topic -> topic.partitions().stream().map(index -> new TopicPartition(topic.topic(), index)))
+                .flatMap(member -> EmbeddedProtocol.parseOwnedPartitions(member.subscription()))
                 .filter(partition -> partitions.contains(partition) || isTopicDeleted.test(partition.topic()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
+    void startMigratedGeneration(Set<TopicPartition> migratedPartitions) {
+        partitions = migratedPartitions;
+    }
+
     void addField(GroupMetadataValue value) {
+        writeField(value, partitions);
+    }
+
+    void loadField(GroupMetadataValue value) {
+        partitions = readField(value);
+    }
+
+    static void writeField(Message value, Set<TopicPartition> partitions) {
         if (!partitions.isEmpty()) {
             ByteBuffer encoded =
                     ConsumerProtocol.serializeAssignment(new Assignment(List.copyOf(partitions)), (short) 0);
@@ -73,13 +89,14 @@ final class RetainedPartitions {
         }
     }
 
-    void loadField(GroupMetadataValue value) {
+    static Set<TopicPartition> readField(Message value) {
         for (RawTaggedField field : value.unknownTaggedFields()) {
             if (field.tag() == TAG) {
-                partitions = new LinkedHashSet<>(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(field.data()))
+                return new LinkedHashSet<>(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(field.data()))
                         .partitions());
             }
         }
+        return Set.of();
     }
 
     long getHeapBytes() {

@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits of members whose assignment precedes the recreation of their topic. */
@@ -177,8 +178,120 @@ class RecreatedTopicTest {
         assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
     }
 
+    @Test
+    void refusesPositionThatMemberRetainsWithCustomAssignor() {
+        joinWithAssignor("custom");
+        recreateTopic(FIRST_EPOCH);
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        joinWithAssignor("custom", 0);
+
+        assertRefusalUntilPartitionIsReleased();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void refusesPositionRetainedThroughMigrationToKip848(boolean rebalancesFirst, boolean coordinatorRestarts) {
+        joinCooperatively();
+        recreateTopic(FIRST_EPOCH);
+        if (rebalancesFirst) {
+            joinCooperatively(0);
+        }
+        addKip848Member();
+        if (coordinatorRestarts) {
+            fixture.restartBroker();
+        }
+        joinCooperatively(0);
+
+        assertRefusalUntilPartitionIsReleased();
+    }
+
+    @Test
+    void refusesPositionOfEagerMemberAfterMigrationToKip848() {
+        joinWithAssignor("range");
+        recreateTopic(FIRST_EPOCH);
+        addKip848Member();
+
+        assertRefusalUntilPartitionIsReleased();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void refusesPositionThatClassicMemberRetainsInKip848Group(boolean migratesToClassic, boolean coordinatorRestarts) {
+        joinCooperatively();
+        addKip848Member();
+        recreateTopic(FIRST_EPOCH);
+        fixture.simulation.runForMs(1_000);
+        joinCooperatively(0);
+        if (migratesToClassic) {
+            removeKip848Member();
+            joinCooperatively(0);
+        }
+        if (coordinatorRestarts) {
+            fixture.restartBroker();
+        }
+
+        assertRefusalUntilPartitionIsReleased();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesPositionRetainedThroughMigrationToClassic(boolean coordinatorRestarts) {
+        addKip848Member();
+        fixture.simulation.runForMs(1_000);
+        joinCooperatively();
+        recreateTopic(FIRST_EPOCH);
+        if (coordinatorRestarts) {
+            fixture.restartBroker();
+        }
+        removeKip848Member();
+        joinCooperatively(0);
+
+        assertRefusalUntilPartitionIsReleased();
+    }
+
+    @Test
+    void acceptsPositionInNewTopicAfterMigrationBackToClassic() {
+        joinCooperatively();
+        addKip848Member();
+        recreateTopic(FIRST_EPOCH);
+        fixture.simulation.runForMs(1_000);
+        joinCooperatively();
+        joinCooperatively(0);
+        removeKip848Member();
+        joinCooperatively(0);
+
+        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    private void assertRefusalUntilPartitionIsReleased() {
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+
+        joinWithAssignor(member.syncProtocolName);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        fixture.restartBroker();
+        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    private void addKip848Member() {
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("billing", "other")
+                        .setSubscribedTopicNames(List.of("unrelated"))))
+                .isEqualTo(Errors.NONE);
+    }
+
+    private void removeKip848Member() {
+        assertThat(fixture.getHeartbeatError(
+                        CoordinatorFixture.createJoin("billing", "other").setMemberEpoch(-1)))
+                .isEqualTo(Errors.NONE);
+    }
+
     private void joinCooperatively(int... ownedIndexes) {
-        member.syncProtocolName = "cooperative-sticky";
+        joinWithAssignor("cooperative-sticky", ownedIndexes);
+    }
+
+    private void joinWithAssignor(String assignorName, int... ownedIndexes) {
+        member.syncProtocolName = assignorName;
         member.protocolNames = List.of(member.syncProtocolName);
         member.ownedPartitions = Arrays.stream(ownedIndexes)
                 .mapToObj(index -> new TopicPartition("events", index))

@@ -1,0 +1,20 @@
+# A position in a deleted topic survived a migration or a custom assignor's rebalance
+
+**Found by** a developer (a model), by reading; then shown on 0.3.2 with Java consumers that commit without epochs.
+
+**Symptom.** A member skipped 100 of the recreated topic's 300 records with a custom cooperative assignor, and with `range` or
+`cooperative-sticky` if its group migrated to or from KIP-848 before its next commit. All five cases now receive all 300.
+
+**Cause.** A classic member knows its partitions by name, and both migrations resolve the names again. Retained partitions were
+tracked only for the assignor name `cooperative-sticky`. Conversely, topic IDs from before a migration to KIP-848 outlived it, so
+the migration back refused a valid position.
+
+**Fix.** `MigratingPositions` lists such partitions for each classic member of a KIP-848 group, until it rejoins without them. Both
+migrations carry the lists over. Every assignor except `range`, `roundrobin` and `sticky` counts as cooperative for the partitions
+that its members report as owned.
+
+**Test.** `RecreatedTopicTest`.
+
+**Cost.** A tagged field in the member's record. The metadata keeps no deleted names, so a migration to the classic protocol that
+follows a deletion before a member has rejoined also suspects that member's subscribed topics in which it has no partition. Their
+commits without epochs are refused until the owner has rejoined without the partition, and those records are delivered again.
