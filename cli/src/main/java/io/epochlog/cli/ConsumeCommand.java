@@ -122,7 +122,8 @@ final class ConsumeCommand implements Callable<Integer> {
         CountDownLatch closed = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> waitForClose(closed), "consumer-close"));
         try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
-            EndCondition end = stopsAtEnd ? new EndCondition(consumer, partitions, () -> commitPositions(consumer)) : null;
+            EndCondition end =
+                    stopsAtEnd ? new EndCondition(consumer, partitions, () -> commitPositions(consumer)) : null;
             selectStartPosition(consumer, partitions);
             // Unlike System.out, this stream reports a failed write, such as to a closed pipe.
             printRecords(
@@ -269,7 +270,8 @@ final class ConsumeCommand implements Callable<Integer> {
                 if (printedCount == maxRecordCount) {
                     // Rewinding keeps the records that were fetched but not printed out of the commit.
                     // Without an epoch, neither a recreation nor a forced election could be detected at that position.
-                    OffsetAndMetadata position = new OffsetAndMetadata(record.offset(), printedEpoch.or(record::leaderEpoch), "");
+                    OffsetAndMetadata position =
+                            new OffsetAndMetadata(record.offset(), printedEpoch.or(record::leaderEpoch), "");
                     consumer.seek(partition, position);
                     rewoundPositions.put(partition, position);
                     break;

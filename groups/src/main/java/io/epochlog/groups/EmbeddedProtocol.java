@@ -1,6 +1,7 @@
 package io.epochlog.groups;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -41,7 +42,7 @@ final class EmbeddedProtocol {
 
     /** A malformed subscription has none. */
     static Stream<TopicPartition> parseOwnedPartitions(byte[] subscriptionBytes) {
-        return Stream.ofNullable(parseSubscription(subscriptionBytes))
+        return Optional.ofNullable(parseSubscription(subscriptionBytes)).stream()
                 .flatMap(subscription -> subscription.ownedPartitions().stream())
                 .flatMap(topic -> topic.partitions().stream().map(index -> new TopicPartition(topic.topic(), index)));
     }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,7 +42,7 @@ final class MigratingPositions {
         partitionsByMemberId.clear();
         for (ClassicGroupMember member : group.allMembers()) {
             ConsumerProtocolAssignment assignment = EmbeddedProtocol.parseAssignment(member.assignment());
-            Stream<TopicPartition> assigned = Stream.ofNullable(assignment)
+            Stream<TopicPartition> assigned = Optional.ofNullable(assignment).stream()
                     .flatMap(parsed -> parsed.assignedPartitions().stream())
                     .flatMap(topic ->
                             topic.partitions().stream().map(index -> new TopicPartition(topic.topic(), index)));

@@ -209,8 +209,8 @@ class ClientCommandTest {
     void consumeUntilEndReadsPartitionThatAnotherMemberLeavesUnread() throws Exception {
         String topic = clients.createTopic("shared-end", 2);
         List<LogRecord> records = clients.produceRecords(topic, 100);
-        try (KafkaConsumer<String, String> other = clients.createConsumer(Map.of(
-                "group.id", topic, "group.protocol", "classic", "enable.auto.commit", false))) {
+        try (KafkaConsumer<String, String> other = clients.createConsumer(
+                Map.of("group.id", topic, "group.protocol", "classic", "enable.auto.commit", false))) {
             other.subscribe(List.of(topic));
             waitForAssignment(other, 2);
             try (TestProcess consumer = CLUSTER.createCommand(
