@@ -31,7 +31,7 @@ Only the return improved clearly. SIGTERM is two events to a client: its leaders
 - **Rounds that end between topics.** A producer of one topic then sees one round. On three brokers with 444 leaderships, a drain took 6 rounds
   and 330 ms, and a round of 111 took 20 to 60 ms. We had expected large rounds to be slow.
 - **A leaderless partition without an error code, for all clients.** Wrong: sarama and franz-go choose writable partitions by that code.
-  librdkafka looks only at the leader, and asks once a second either way. Only Java from 4.0, whose source we read, gets it.
+  librdkafka looks only at the leader, and asks once a second either way. Only Java from 4.0, whose source we read, got it. That was [wrong too](bug-java-consumer-stalls-without-leader.md).
 - **Readiness that follows the ISR at all times.** An overload would remove every broker from a load balancer, so it stays true once reached.
 - **The AOT cache** was not tried. It needs a training run for each JDK build, which the archive cannot contain.
 

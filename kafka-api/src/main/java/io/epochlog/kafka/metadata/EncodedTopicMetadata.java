@@ -35,7 +35,6 @@ final class EncodedTopicMetadata {
     private static final short FIRST_FLEXIBLE_VERSION = 9;
 
     private final short version;
-    private final boolean omitsLeaderErrors;
     private final BitSet changedPartitions = new BitSet();
     private final Set<Integer> changedBrokerIds = new HashSet<>();
     private Block[] blocks = new Block[0];
@@ -46,9 +45,8 @@ final class EncodedTopicMetadata {
     @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
     private record Block(byte[] bytes, int[] endPositions) {}
 
-    EncodedTopicMetadata(MetadataFormat format) {
-        version = format.version();
-        omitsLeaderErrors = format.omitsLeaderErrors();
+    EncodedTopicMetadata(short version) {
+        this.version = version;
     }
 
     void markPartitionChanged(int partitionIndex) {
@@ -97,9 +95,6 @@ final class EncodedTopicMetadata {
             if (changedPartitions.get(index)) {
                 MetadataResponsePartition partition =
                         describePartition(image, partitions.get(index)).setPartitionIndex(index);
-                if (omitsLeaderErrors) {
-                    partition.setErrorCode(Errors.NONE.code());
-                }
                 ByteBuffer entry =
                         MessageUtil.toByteBufferAccessor(partition, version).buffer();
                 output.write(entry.array(), entry.arrayOffset(), entry.remaining());

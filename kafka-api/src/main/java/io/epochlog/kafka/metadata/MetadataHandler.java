@@ -256,18 +256,18 @@ public final class MetadataHandler {
         private void sendTopics() {
             MetadataImage image = context.getImage();
             MetadataResponseData response = describeBrokers(image, exchange.getSession());
-            MetadataFormat format = MetadataFormat.selectFormat(exchange);
+            short version = exchange.getVersion();
             if (requestedTopics == null) {
-                image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, format)));
+                image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, version)));
             } else {
 
                 Set<UUID> describedIds = new HashSet<>();
                 for (MetadataRequestTopic requested : requestedTopics) {
                     Topic topic = KafkaIds.findTopic(image, requested.name(), requested.topicId());
                     if (topic == null || topicsWithheld) {
-                        response.topics().add(describeMissingTopic(requested, exchange.getVersion(), imageCurrent));
+                        response.topics().add(describeMissingTopic(requested, version, imageCurrent));
                     } else if (describedIds.add(topic.id())) {
-                        response.topics().add(cache.getResponseTopic(image, topic, format));
+                        response.topics().add(cache.getResponseTopic(image, topic, version));
                     }
                 }
             }

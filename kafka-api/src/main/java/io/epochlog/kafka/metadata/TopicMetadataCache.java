@@ -14,7 +14,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
  * memory copy per topic. Confined to the state thread.
  */
 final class TopicMetadataCache {
-    private final Map<UUID, Map<MetadataFormat, EncodedTopicMetadata>> versionsByTopicId = new HashMap<>();
+    private final Map<UUID, Map<Short, EncodedTopicMetadata>> versionsByTopicId = new HashMap<>();
     private long imageIndex;
 
     /** Must see every update, in order. A broker's liveness shows in each partition that it holds. */
@@ -45,14 +45,14 @@ final class TopicMetadataCache {
         }
     }
 
-    MetadataResponseTopic getResponseTopic(MetadataImage image, Topic topic, MetadataFormat format) {
+    MetadataResponseTopic getResponseTopic(MetadataImage image, Topic topic, short version) {
         if (image.getIndex() != imageIndex) {
             // A listener that precedes this one has caused the response.
-            return new EncodedTopicMetadata(format).createResponseTopic(image, topic);
+            return new EncodedTopicMetadata(version).createResponseTopic(image, topic);
         }
         return versionsByTopicId
                 .computeIfAbsent(topic.id(), _ -> new HashMap<>())
-                .computeIfAbsent(format, EncodedTopicMetadata::new)
+                .computeIfAbsent(version, EncodedTopicMetadata::new)
                 .createResponseTopic(image, topic);
     }
 

@@ -81,8 +81,9 @@ class AdminApiTest {
         }
     }
 
+    /** Only this code makes a Java consumer request Metadata again for a position that awaits validation. */
     @Test
-    void omitsTheErrorOfALeaderlessPartitionOnlyForTheJavaClient() {
+    void reportsLeaderNotAvailableToEveryClient() {
         TestClient javaClient = cluster.connectClient(1);
         javaClient.callApi(
                 new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"), ApiVersionsResponseData.class);
@@ -95,7 +96,7 @@ class AdminApiTest {
                 fetchTopicMetadata(javaClient, "events").partitions().get(1);
 
         assertThat(partition.leaderId()).isEqualTo(-1);
-        assertThat(partition.errorCode()).isZero();
+        assertThat(partition.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
         assertThat(fetchTopicMetadata(client, "events").partitions().get(1).errorCode())
                 .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
     }

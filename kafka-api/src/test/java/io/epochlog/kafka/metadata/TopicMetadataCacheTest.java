@@ -40,7 +40,7 @@ class TopicMetadataCacheTest {
         for (int round = 0; round < 400; round++) {
             short version = (short) random.nextInt(ApiKeys.METADATA.latestVersion() + 1);
             Topic topic = Objects.requireNonNull(image.findTopic(TOPIC_ID));
-            MetadataResponseTopic actual = cache.getResponseTopic(image, topic, new MetadataFormat(version, false));
+            MetadataResponseTopic actual = cache.getResponseTopic(image, topic, version);
             MetadataResponseTopic expected =
                     new MetadataResponseTopic().setName("events").setTopicId(KafkaIds.toKafkaUuid(TOPIC_ID));
             for (PartitionState state : topic.partitions()) {
@@ -55,7 +55,7 @@ class TopicMetadataCacheTest {
             }
             applyRecords(records);
             cache.getResponseTopic(
-                    image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), new MetadataFormat(version, false));
+                    image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), version);
             assertThat(encodeTopic(actual, version)).isEqualTo(encodeTopic(expected, version));
         }
         assertThat(partitionCount).isGreaterThan(128);
