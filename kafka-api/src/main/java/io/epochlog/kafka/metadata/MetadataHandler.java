@@ -258,7 +258,8 @@ public final class MetadataHandler {
             MetadataResponseData response = describeBrokers(image, exchange.getSession());
             short version = exchange.getVersion();
             if (requestedTopics == null) {
-                image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, version)));
+                image.getTopics()
+                        .forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, version)));
             } else {
 
                 Set<UUID> describedIds = new HashSet<>();

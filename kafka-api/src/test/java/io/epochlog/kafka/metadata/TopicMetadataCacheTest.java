@@ -54,8 +54,7 @@ class TopicMetadataCacheTest {
                 records.add(createRecord());
             }
             applyRecords(records);
-            cache.getResponseTopic(
-                    image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), version);
+            cache.getResponseTopic(image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), version);
             assertThat(encodeTopic(actual, version)).isEqualTo(encodeTopic(expected, version));
         }
         assertThat(partitionCount).isGreaterThan(128);
