@@ -60,6 +60,11 @@ final class Checkpointer {
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }
 
+    /** Call once the {@link ChangedExtentSearch} is complete, which would take freed blocks for a restore. */
+    void enableCleanup() {
+        context.threads().getMaintenanceThread().execute(cleanup::enableSteps);
+    }
+
     /** Returns the files of the last checkpoint, or none while the next is running, which can replace them. */
     List<String> listSettledPaths() {
         if (running) {

@@ -49,6 +49,7 @@ public record Extent(long fileId, WalFile walFile) {
         for (Extent extent : extents) {
             if (disk.exists(extent.walFile().getPath())) {
                 disk.rename(extent.walFile().getPath(), getPath(extent.fileId()));
+                ExtentChangeMarker.recordChange(disk);
             }
             if (!extent.isMoved(disk)) {
                 throw new IOException("path=" + extent.walFile().getPath()

@@ -25,6 +25,7 @@ final class FileCleanup {
     private final LongPredicate ownProducerFileIds;
     private final Deque<Step> steps = new ArrayDeque<>();
     private final List<Step> failedSteps = new ArrayList<>();
+    private boolean enabled;
     private boolean running;
     private boolean orphansSearched;
 
@@ -40,6 +41,11 @@ final class FileCleanup {
     /** Continues with the segments that the previous process released in {@code checkpoint}. */
     void resumeCleanup(Checkpoint checkpoint) {
         addSegmentSteps(checkpoint, checkpoint.releasedSegments());
+    }
+
+    /** No step runs before this call. */
+    void enableSteps() {
+        enabled = true;
         startSteps();
     }
 
@@ -71,6 +77,7 @@ final class FileCleanup {
             long length = (reference.getEndPosition() & -Disk.BLOCK_SIZE) - startPosition;
             if (length > 0 && reader.hasBatchHeader(reference)) {
                 context.disk().discardRange(Extent.getPath(reference.extentId()), startPosition, length);
+                ExtentChangeMarker.recordChange(context.disk());
                 context.metrics().discardedBytes.add(length);
             }
         }
@@ -145,7 +152,7 @@ final class FileCleanup {
     }
 
     private void startSteps() {
-        if (!running && !steps.isEmpty()) {
+        if (enabled && !running && !steps.isEmpty()) {
             running = true;
             context.threads().getMaintenanceThread().execute(this::runSteps);
         }

@@ -2,10 +2,12 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -47,23 +49,20 @@ final class LogFileCheck {
                 ReadPriority.CONSUMER,
                 reader -> verifyNewestFiles(reader, storedLog),
                 _ -> onComplete.run(),
-                _ -> {
-                    onFailure.run();
-                    onComplete.run();
-                },
+                _ -> failCheck(onFailure),
                 null);
     }
 
     /** Passes on the segments that another program may have changed after {@code manifestTimeMs}. */
-    void findChangedSegments(long manifestTimeMs, Consumer<Deque<Segment>> callback) {
+    void findChangedSegments(long manifestTimeMs, Consumer<List<Segment>> callback) {
         StoredLog storedLog = log.getStoredLog();
-        Consumer<Deque<Segment>> completion = callback.andThen(_ -> onComplete.run());
+        Consumer<List<Segment>> completion = callback.andThen(_ -> onComplete.run());
         context.readInBackground(
                 partitionId,
                 ReadPriority.CONSUMER,
                 reader -> listChangedSegments(reader, storedLog, manifestTimeMs),
                 completion,
-                _ -> completion.accept(new ArrayDeque<>(storedLog.segments())),
+                _ -> completion.accept(storedLog.segments()),
                 null);
     }
 
@@ -97,9 +96,9 @@ final class LogFileCheck {
         return storedLog;
     }
 
-    private Deque<Segment> listChangedSegments(SegmentReader reader, StoredLog storedLog, long manifestTimeMs)
+    private List<Segment> listChangedSegments(SegmentReader reader, StoredLog storedLog, long manifestTimeMs)
             throws DamagedDataException {
-        Deque<Segment> segments = new ArrayDeque<>();
+        List<Segment> segments = new ArrayList<>();
         for (Segment segment : storedLog.segments()) {
             if (new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
                     .hasExternalChange(manifestTimeMs, segment.endOffset() == storedLog.getEndOffset())) {
@@ -115,16 +114,56 @@ final class LogFileCheck {
         return segments;
     }
 
-    /** Reads the offsets of {@code segments} from {@code minOffset} on, up to the first damage, which it does not report. */
-    void checkSegments(Deque<Segment> segments, long minOffset, Runnable onFailure) {
+    /** Reads {@code segments} and the log's batches in {@code extentIds}, up to the first damage, which it does not report. */
+    void checkChangedFiles(List<Segment> segments, NavigableSet<Long> extentIds, Runnable onFailure) {
+        if (log.isDeleted() || (segments.isEmpty() && extentIds.isEmpty())) {
+            onComplete.run();
+            return;
+        }
+        StoredLog storedLog = log.getStoredLog();
+        context.readInBackground(
+                partitionId,
+                ReadPriority.REBUILD,
+                reader -> listChangedRanges(reader, storedLog, segments, extentIds),
+                ranges -> checkRanges(ranges, 0, onFailure),
+                _ -> failCheck(onFailure),
+                null);
+    }
+
+    /** The result is sorted by start offset, and its ranges can overlap. */
+    private Deque<OffsetRange> listChangedRanges(
+            SegmentReader reader, StoredLog storedLog, List<Segment> segments, NavigableSet<Long> extentIds)
+            throws DamagedDataException {
+        List<OffsetRange> ranges = new ArrayList<>();
+        for (Segment segment : storedLog.segments()) {
+            OffsetRange range = new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
+                    .findRangeInExtents(extentIds);
+            if (range != null) {
+                ranges.add(range);
+            }
+        }
+        if (!ranges.isEmpty()) {
+            LOG.info("Verifying rangeCount={} of partition={} in changed extents", ranges.size(), partitionId);
+        }
+        segments.forEach(segment -> ranges.add(new OffsetRange(segment.baseOffset(), segment.endOffset())));
+        ranges.sort(Comparator.comparingLong(OffsetRange::startOffset));
+        return new ArrayDeque<>(ranges);
+    }
+
+    private void failCheck(Runnable onFailure) {
+        onFailure.run();
+        onComplete.run();
+    }
+
+    private void checkRanges(Deque<OffsetRange> ranges, long minOffset, Runnable onFailure) {
         StoredLog storedLog = log.getStoredLog();
         long startOffset = Math.max(minOffset, storedLog.start().offset());
-        while (!segments.isEmpty() && segments.getFirst().endOffset() <= startOffset) {
-            segments.removeFirst();
+        while (!ranges.isEmpty() && ranges.getFirst().endOffset() <= startOffset) {
+            ranges.removeFirst();
         }
-        long offset = segments.isEmpty()
+        long offset = ranges.isEmpty()
                 ? Long.MAX_VALUE
-                : Math.max(startOffset, segments.getFirst().baseOffset());
+                : Math.max(startOffset, ranges.getFirst().startOffset());
         if (log.isDeleted() || offset >= storedLog.getEndOffset()) {
             onComplete.run();
             return;
@@ -135,11 +174,8 @@ final class LogFileCheck {
                 ReadPriority.REBUILD,
                 reader -> new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
                         .verifyChunks(offset),
-                intact -> checkSegments(segments, intact.endOffset(), onFailure),
-                _ -> {
-                    onFailure.run();
-                    onComplete.run();
-                },
+                intact -> checkRanges(ranges, intact.endOffset(), onFailure),
+_ -> failCheck(onFailure),
                 null);
     }
 

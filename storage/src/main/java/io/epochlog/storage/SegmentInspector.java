@@ -7,6 +7,8 @@ import io.epochlog.storage.segment.ExtentSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies a segment's index, chunks and extents without copying batches. Confined to the thread of {@code reader}; blocks. */
@@ -101,6 +103,53 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
                         && manifestTimeMs != VerificationMarker.UNKNOWN_TIME_MS
                         && times.changeTimeMs() == times.modificationTimeMs()
                         && hasChunkAfterEnd(path));
+    }
+
+    /** Returns a range with all batches of the segment that are in {@code extentIds}, or null if there is none. */
+    @Nullable
+    OffsetRange findRangeInExtents(NavigableSet<Long> extentIds) throws DamagedDataException {
+        if (!segment.hasExtents()) {
+            return null;
+        }
+        ExtentSet extents = new ExtentSet();
+        segment.addExtentsTo(extents);
+        NavigableSet<Long> ids = extentIds.subSet(segment.getFirstExtentId(), true, extents.getLastId(), true);
+        if (ids.isEmpty()) {
+            return null;
+        }
+        long startOffset = findExcludedOffset(segment.baseOffset() - 1, segment.endOffset(), id -> id < ids.first()) + 1;
+        long endOffset = findExcludedOffset(segment.endOffset(), startOffset - 1, id -> id > ids.last());
+        return startOffset < endOffset ? new OffsetRange(startOffset, endOffset) : null;
+    }
+
+    /**
+     * Bisects from {@code outerOffset} towards {@code limitOffset}, in either direction, and returns an offset up to which all
+     * extents are {@code excluded}. Extent IDs ascend within a segment. An offset without a nearby reference excludes nothing.
+     */
+    private long findExcludedOffset(long outerOffset, long limitOffset, LongPredicate excluded)
+            throws DamagedDataException {
+        long excludedOffset = outerOffset;
+        long includedOffset = limitOffset;
+        while (Math.abs(includedOffset - excludedOffset) > 1) {
+            long offset = excludedOffset + (includedOffset - excludedOffset) / 2;
+            List<BatchReference> references = readNextReferences(offset);
+            if (!references.isEmpty() && references.stream().mapToLong(BatchReference::extentId).allMatch(excluded)) {
+                excludedOffset = offset;
+            } else {
+                includedOffset = offset;
+            }
+        }
+        return excludedOffset;
+    }
+
+    /** Returns the references of the first chunk that has any, within {@link #READ_BYTES} from {@code offset}. */
+    private List<BatchReference> readNextReferences(long offset) throws DamagedDataException {
+        for (SegmentIndex.Entry chunk : reader.selectChunks(partitionId, segment, offset, segment.endOffset(), READ_BYTES)) {
+            if (chunk.referenced()) {
+                return reader.readChunk(partitionId, segment, chunk).listReferences();
+            }
+        }
+        return List.of();
     }
 
     private boolean hasChunkAfterEnd(String path) throws DamagedDataException {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest files and of its
- * {@link VerificationMarker changed} segments, and at most one full check: if one of those fails, if the directory is a {@link
+ * {@link VerificationMarker changed} segments and extents, and at most one full check: if one of those fails, if the directory is a {@link
  * CopyMarker copy}, or on request. Confined to the state thread.
  */
 final class StartupVerifier {
@@ -39,6 +40,7 @@ final class StartupVerifier {
     private final CheckQueue changedSegmentChecks = new CheckQueue(MAX_FULL_CHECK_COUNT);
     private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT);
 
+    private final ChangedExtentSearch extentSearch;
     private final boolean copied;
     private BooleanSupplier findingsSaved = () -> true;
     private boolean started;
@@ -62,9 +64,11 @@ final class StartupVerifier {
         }
     }
 
-    StartupVerifier(StoreContext context, StoreJournal journal, long manifestTimeMs) throws IOException {
+    StartupVerifier(StoreContext context, StoreJournal journal, VerificationMarker.VerifiedTimes verifiedTimes) throws IOException {
         this.context = context;
         this.journal = journal;
+        extentSearch = new ChangedExtentSearch(context, journal.getState(), verifiedTimes.extentTimeMs());
+        extentSearch.awaitResult(_ -> journal.getCheckpointer().enableCleanup());
         copied = !CopyMarker.listCopiedMarkers(context.disk()).isEmpty();
         if (copied) {
             LOG.warn("The data directory is a copy; each replica is read in full before it joins its ISR");
@@ -83,7 +87,7 @@ final class StartupVerifier {
                             log,
                             progress,
                             check -> check.findChangedSegments(
-                                    manifestTimeMs, segments -> requestSegmentCheck(log, progress, segments)));
+                                    verifiedTimes.segmentTimeMs(), segments -> requestSegmentCheck(log, progress, segments)));
                 }
             }
         }
@@ -172,10 +176,12 @@ final class StartupVerifier {
         }
     }
 
-    private void requestSegmentCheck(LogState log, Progress progress, Deque<Segment> segments) {
-        if (!segments.isEmpty() && !progress.fullCheckRequested) {
+    private void requestSegmentCheck(LogState log, Progress progress, List<Segment> segments) {
+        boolean checksExtents = extentSearch.mayFindChanges()
+                && log.getStoredLog().segments().stream().anyMatch(Segment::hasExtents);
+        if ((checksExtents || !segments.isEmpty()) && !progress.fullCheckRequested) {
             changedSegmentChecks.addCheck(
-                    log, progress, check -> check.checkSegments(segments, 0, () -> requestFullCheck(log)));
+                    log, progress, check -> extentSearch.awaitResult(extentIds -> check.checkChangedFiles(segments, extentIds, () -> requestFullCheck(log))));
             context.loop().scheduleMs(CHANGED_SEGMENTS_TIMEOUT_MS, () -> releaseIfRequired(progress));
         }
     }

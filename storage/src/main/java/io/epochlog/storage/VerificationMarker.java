@@ -20,8 +20,11 @@ final class VerificationMarker {
 
     private VerificationMarker() {}
 
-    /** Returns the time after which changed segments are unverified. Call it before anything writes the manifest. */
-    static long createMarker(Disk disk) throws IOException {
+    /** The times after which a changed segment or extent is unverified. */
+    record VerifiedTimes(long segmentTimeMs, long extentTimeMs) {}
+
+    /** Call it before anything writes the manifest or changes an extent. */
+    static VerifiedTimes createMarker(Disk disk) throws IOException {
         long timeMs = Long.MAX_VALUE;
         for (String path : ManifestWriter.PATHS) {
             try {
@@ -31,7 +34,7 @@ final class VerificationMarker {
             }
         }
         if (timeMs == Long.MAX_VALUE) {
-            return timeMs;
+            return new VerifiedTimes(timeMs, timeMs);
         }
         List<String> walNames = disk.listDirectory(DataDirectory.WAL);
         // A copy that preserves no times has also renewed the manifest's.
@@ -39,6 +42,10 @@ final class VerificationMarker {
         for (String path : selectMarkers(walNames)) {
             timeMs = Math.min(timeMs, Long.parseLong(path.substring(PATH_PREFIX.length())));
         }
+        // A process that did not complete its checks can have changed extents after the restore.
+        long extentTimeMs = timeMs != UNKNOWN_TIME_MS && selectMarkers(walNames).isEmpty()
+                ? Math.max(timeMs, ExtentChangeMarker.readTimeMs(disk))
+                : timeMs;
         try {
             disk.open(PATH_PREFIX + timeMs).close();
             FileIo.syncDirectory(disk, DataDirectory.WAL);
@@ -46,7 +53,7 @@ final class VerificationMarker {
             // A broker with a full disk must start. It cannot replace the manifest either.
             LOG.warn("Cannot create path={}: {}", PATH_PREFIX + timeMs, e.toString());
         }
-        return timeMs;
+        return new VerifiedTimes(timeMs, extentTimeMs);
     }
 
     static void deleteMarkers(Disk disk) throws IOException {

@@ -36,14 +36,14 @@ public final class WalLogStore implements LogStore {
     private final DirectoryMonitor directoryMonitor;
     private DirectoryIdentity identity;
 
-    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal, long manifestTimeMs)
+    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal, VerificationMarker.VerifiedTimes verifiedTimes)
             throws IOException {
         this.context = context;
         this.identity = identity;
         this.journal = journal;
         state = journal.getState();
         wal = journal.getWal();
-        verifier = new StartupVerifier(context, journal, manifestTimeMs);
+        verifier = new StartupVerifier(context, journal, verifiedTimes);
         directoryMonitor = new DirectoryMonitor(context, journal, () -> this.identity);
         state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
     }
@@ -66,11 +66,11 @@ public final class WalLogStore implements LogStore {
                 new DiskThreads(runtime, settings, metrics),
                 metrics,
                 new ActiveFiles(runtime.disk()));
-        long manifestTimeMs = VerificationMarker.createMarker(runtime.disk());
+        VerificationMarker.VerifiedTimes verifiedTimes = VerificationMarker.createMarker(runtime.disk());
         StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
         StoreJournal journal = new StoreJournal(context, identity, recovery.loader());
         recovery.damage().forEach(journal.getRepairs()::restoreMarks);
-        WalLogStore store = new WalLogStore(context, identity, journal, manifestTimeMs);
+        WalLogStore store = new WalLogStore(context, identity, journal, verifiedTimes);
         Checkpointer checkpointer = journal.getCheckpointer();
         LOG.info(
                 "Opened the log store: logCount={}, replayedBytes={}, durationMs={}",

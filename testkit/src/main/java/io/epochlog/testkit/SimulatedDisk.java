@@ -305,6 +305,7 @@ public final class SimulatedDisk implements Disk {
         checkInode(target);
         countOperation();
         tree.moveInode(inode, source, target);
+        inode.setTimes(inode.getTimes().modificationTimeMs(), operationCount);
         recomputeUsedBytes();
     }
 
@@ -329,6 +330,7 @@ public final class SimulatedDisk implements Disk {
         if (inode != null && position < inode.getSize()) {
             countOperation();
             inode.discardRange((int) position, (int) Math.min(length, inode.getSize() - position));
+            inode.setTimes(operationCount, operationCount);
             recomputeUsedBytes();
         }
     }

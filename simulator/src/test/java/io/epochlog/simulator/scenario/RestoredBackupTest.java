@@ -18,9 +18,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A broker whose directory was copied file by file while it ran is in sync only once it holds the records. */
 final class RestoredBackupTest {
@@ -127,15 +126,18 @@ final class RestoredBackupTest {
                 .isTrue();
     }
 
-    /** A restore that skips equal files changes no segment, and start-up reads no change time of an extent. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void holeInARestoredExtentIsFoundBeforeTheReplicaJoins() throws IOException {
+    /** A restore that skips equal files changes no segment. */
+    @ParameterizedTest(name = "extentIndex={0}, preservesTimes={1}")
+    @CsvSource({"0,false", "0,true", "1,false", "2,true"})
+    void holeInARestoredExtentIsFoundBeforeTheReplicaJoins(int extentIndex, boolean preservesTimes) throws IOException {
         scenario.getNode(C).kill();
         commitBatches(100);
         scenario.getNode(B).kill();
-        try (DiskFile file = disk.open(disk.listFiles("logs/extents").getFirst())) {
-            file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), file.getSize() / 2);
+        String path = disk.listFiles("logs/extents").get(extentIndex);
+        long modificationTimeMs = disk.getFileTimes(path).modificationTimeMs();
+        eraseMiddleBlock(path);
+        if (preservesTimes) {
+            disk.setModificationTimeMs(path, modificationTimeMs);
         }
 
         awaitRestoredMember();
@@ -143,6 +145,19 @@ final class RestoredBackupTest {
         assertThat(scenario.getNode(B).getMetrics().getCount("storage_repairs_total") > 0)
                 .as("isRepaired")
                 .isTrue();
+        scenario.getNode(A).kill();
+        assertThat(scenario.readBatches(B)).hasSize(100);
+    }
+
+    /** The other checks look up only the first and the last extent of a segment. */
+    @Test
+    void missingInnerExtentIsRepairedBeforeTheReplicaJoins() {
+        scenario.getNode(C).kill();
+        commitBatches(100);
+        scenario.getNode(B).kill();
+        disk.deleteTree(disk.listFiles("logs/extents").get(1));
+
+        assertReplicaIsCompleteWhenItJoins();
     }
 
     /** The chunk after the segment's end would otherwise attribute the change to an interrupted checkpoint. */
@@ -309,6 +324,12 @@ final class RestoredBackupTest {
         scenario.getNode(A).kill();
 
         assertThat(scenario.readBatches(B)).hasSize(100);
+    }
+
+    private void eraseMiddleBlock(String path) throws IOException {
+        try (DiskFile file = disk.open(path)) {
+            file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), file.getSize() / 2);
+        }
     }
 
     private void appendFirstBlock(String path) throws IOException {
