@@ -300,6 +300,10 @@ final class Leader implements Role, PartitionLeader {
         }
     }
 
+    long getEpochStartOffset() {
+        return epochStartOffset;
+    }
+
     boolean isStarted() {
         return started;
     }

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,14 +142,17 @@ final class SendScheduler {
         while (!retryQueue.isEmpty()) {
             retryQueue.removeFirst().completeSend();
         }
-        releaseUnthrottled();
+        requeueSubscriptions(throttledQueue, subscription -> !subscription.isThrottled());
+        if (!catchUpQueue.isReady()) {
+            requeueSubscriptions(catchUpQueue, Subscription::isLiveOnFullDisk);
+        }
     }
 
     /** A waiting replica may have become necessary to accept writes. */
-    private void releaseUnthrottled() {
-        for (Iterator<Subscription> iterator = throttledQueue.subscriptions.iterator(); iterator.hasNext(); ) {
+    private void requeueSubscriptions(SendQueue queue, Predicate<Subscription> needsOtherQueue) {
+        for (Iterator<Subscription> iterator = queue.subscriptions.iterator(); iterator.hasNext(); ) {
             Subscription subscription = iterator.next();
-            if (!subscription.isThrottled()) {
+            if (needsOtherQueue.test(subscription)) {
                 iterator.remove();
                 enqueueRecords(subscription);
             }

@@ -11,21 +11,33 @@ final class DiskSpaceMonitor {
     /** The last eighth of the reserve is left to elections and to the checkpoints that free space. */
     private static final int EXHAUSTED_RESERVE_DIVISOR = 8;
 
+    /** Replicas that catch up leave a quarter of the reserve, so that consumer groups continue. */
+    private static final int CATCH_UP_RESERVE_DIVISOR = 4;
+
     private final StoreContext context;
+    private final TailCache cache;
     private final long reserveBytes;
     private long usableBytes;
+    private long walAddress;
+
+    /** The WAL's end and its checkpointed address before {@link #usableBytes} was measured. */
+    private long measuredWalAddress;
+
+    private long measuredCheckpointAddress;
     private long nextCheckAddress;
     private long nextCheckMs;
     private long lastCheckMs;
     private boolean checking;
 
     /** Blocks for the first check. */
-    DiskSpaceMonitor(StoreContext context) throws IOException {
+    DiskSpaceMonitor(StoreContext context, TailCache cache, long walAddress) throws IOException {
         this.context = context;
+        this.cache = cache;
+        this.walAddress = walAddress;
         reserveBytes =
                 Math.min(context.settings().diskReserveBytes(), context.disk().getTotalBytes() / 8);
         usableBytes = Long.MAX_VALUE;
-        completeCheck(context.disk().getUsableBytes());
+        completeCheck(context.disk().getUsableBytes(), walAddress, cache.getCheckpointedAddress());
     }
 
     boolean isDiskFull() {
@@ -36,11 +48,23 @@ final class DiskSpaceMonitor {
         return usableBytes < reserveBytes / EXHAUSTED_RESERVE_DIVISOR;
     }
 
+    /**
+     * Returns whether a replica's catch-up may write {@code sizeBytes} more. A checkpoint copies the WAL's batches before it frees
+     * anything, so those count as written.
+     */
+    boolean hasCatchUpSpace(long sizeBytes) {
+        long unmeasuredBytes = walAddress - measuredWalAddress;
+        long uncheckpointedBytes = walAddress - measuredCheckpointAddress;
+        return !isDiskFull()
+                || usableBytes - unmeasuredBytes - uncheckpointedBytes - sizeBytes >= reserveBytes / CATCH_UP_RESERVE_DIVISOR;
+    }
+
     long getUsableBytes() {
         return usableBytes;
     }
 
     void handleWalProgress(long walAddress) {
+        this.walAddress = walAddress;
         long nowMs = context.loop().getMonotonicMs();
         if (!checking && (walAddress >= nextCheckAddress || nowMs >= nextCheckMs)) {
             nextCheckAddress = walAddress + reserveBytes / CHECKS_PER_RESERVE;
@@ -67,12 +91,16 @@ final class DiskSpaceMonitor {
 
     private void startCheck() {
         checking = true;
-        context.writeWithRetry(context.threads().getWalThread(), context.disk()::getUsableBytes, this::completeCheck);
+        long startWalAddress = walAddress;
+        long checkpointAddress = cache.getCheckpointedAddress();
+        context.writeWithRetry(context.threads().getWalThread(), context.disk()::getUsableBytes, measuredBytes -> completeCheck(measuredBytes, startWalAddress, checkpointAddress));
     }
 
-    private void completeCheck(long measuredBytes) {
+    private void completeCheck(long measuredBytes, long startWalAddress, long checkpointAddress) {
         boolean wasFull = isDiskFull();
         usableBytes = measuredBytes;
+        measuredWalAddress = startWalAddress;
+        measuredCheckpointAddress = checkpointAddress;
         lastCheckMs = context.loop().getMonotonicMs();
         checking = isDiskFull();
         if (isDiskFull()) {

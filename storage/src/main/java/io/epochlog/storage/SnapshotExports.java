@@ -36,6 +36,7 @@ final class SnapshotExports {
         @Nullable
         LogSnapshot snapshot;
 
+        long estimatedBytes;
         long startMs;
         long lastUseMs;
     }
@@ -114,7 +115,9 @@ final class SnapshotExports {
         export.startMs = context.loop().getMonotonicMs();
         ProducerRunPolicy policy =
                 new ProducerRunPolicy(context.settings(), journal.getState().getFeatureVersion());
-        if (journal.getDiskSpace().isDiskFull()
+        export.estimatedBytes = estimateExportBytes(key.log().getStoredLog());
+        long totalBytes = export.estimatedBytes + exports.values().stream().mapToLong(other -> other.estimatedBytes).sum();
+        if (!journal.getDiskSpace().hasCatchUpSpace(totalBytes)
                 && key.log().getStoredLog().startProducers().runs().stream().anyMatch(policy::isLarge)) {
             // The file could use up the reserve, which elections and retention need.
             context.loop().execute(() -> completeExport(key, export, null, null));
@@ -130,6 +133,11 @@ final class SnapshotExports {
                         snapshot -> completeExport(key, export, snapshot, null),
                         damage -> completeExport(key, export, null, damage));
         return export;
+    }
+
+    /** An export writes intermediate runs, and then merges them into its file. */
+    private static long estimateExportBytes(StoredLog storedLog) {
+        return 2L * ProducerBlocks.BLOCK_BYTES * storedLog.listProducerFiles().stream().mapToLong(ProducerRun::blockCount).sum();
     }
 
     private void completeExport(

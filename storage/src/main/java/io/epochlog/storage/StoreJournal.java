@@ -31,7 +31,7 @@ final class StoreJournal {
         this.context = context;
         state = loader.getState();
         cache = loader.getCache();
-        diskSpace = new DiskSpaceMonitor(context);
+        diskSpace = new DiskSpaceMonitor(context, cache, loader.getWalEnd().address());
         repairs = new RepairScheduler(context, this);
         producerFiles = new ProducerFiles(context, this, loader);
         walVerifier = new WalVerifier(context, this);

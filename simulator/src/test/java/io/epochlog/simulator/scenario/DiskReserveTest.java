@@ -1,0 +1,107 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Replicas catch up from a full disk's reserve, but leave the part that checkpoints and consumer groups need. */
+final class DiskReserveTest {
+    private static final NodeSettings DEFAULTS = NodeSettings.FIXED_LEADERS;
+    private static final long RESERVE_BYTES = DEFAULTS.storage().diskReserveBytes();
+
+    /** As in production, the windows are much smaller than the reserve. */
+    private static final ReplicationSettings REPLICATION =
+            new ReplicationSettings(4_000_000, 1_000, 8_192, 4_096, 2_048, 8, 1_000, 64);
+
+    private final ClusterScenario scenario = new ClusterScenario(
+            3,
+            List.of(List.of(A, B, C)),
+            new NodeSettings(DEFAULTS.storage(), REPLICATION, DEFAULTS.kafkaApi(), DEFAULTS.controller(), DEFAULTS.raft()),
+            Map.of());
+
+    @Test
+    void deletionFreesTheDiskOfAFollowerThatWasFarBehindInAFailover() throws IOException {
+        failOverWithFullFollower(600);
+        scenario.startBrokers(A);
+        scenario.waitUntil(() -> scenario.isEpochCommitted(B, Scenario.PARTITION_ID));
+
+        deleteAllRecords(B);
+
+        scenario.simulation.tryRunUntil(() -> scenario.listIsr().contains(C), Scenario.TIMEOUT_MS);
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(scenario.getNode(C).getMetrics().getCount("storage_failed_writes_total")).isZero();
+    }
+
+    @Test
+    void groupsCommitAfterAFailoverWithAFullFollowerThatIsFarBehind() throws IOException {
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+
+        failOverWithFullFollower(600);
+
+        KafkaTestClient client = scenario.connectClient(scenario.connectClient(B).findCoordinatorId());
+        assertThat(client.commitGroupOffset(1)).isEqualTo("committed");
+    }
+
+    @Test
+    void epochCommitsWithAFullFollowerWhoseBacklogFitsItsReserve() throws IOException {
+        failOverWithFullFollower(20);
+
+        assertThat(scenario.isEpochCommitted(B, Scenario.PARTITION_ID)).isTrue();
+    }
+
+    @Test
+    void leaderWithAFullDiskExportsALargeProducerSnapshotForARebuild() throws IOException {
+        scenario.getNode(C).kill();
+        commitBatches(300);
+        deleteAllRecords(A);
+        scenario.runForMs(2_000);
+        fillDisk(A);
+
+        scenario.startBrokers(C);
+
+        scenario.simulation.tryRunUntil(() -> scenario.listIsr().contains(C), Scenario.TIMEOUT_MS);
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(scenario.getBroker(A).node().getStore().isDiskFull()).isTrue();
+    }
+
+    private void failOverWithFullFollower(int backlogBatchCount) throws IOException {
+        commitBatches(300);
+        scenario.runForMs(1_000);
+        fillDisk(C);
+        commitBatches(backlogBatchCount);
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.runForMs(5_000);
+    }
+
+    private void fillDisk(int brokerId) throws IOException {
+        SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+        disk.replaceFile("quarantine/padding", ByteBuffer.allocate(Math.toIntExact(8 * RESERVE_BYTES)));
+        disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES * 7 / 8);
+        scenario.waitUntil(scenario.getBroker(brokerId).node().getStore()::isDiskFull);
+    }
+
+    private void deleteAllRecords(int leaderId) {
+        long offset = scenario.getHighWatermark(leaderId);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, offset);
+        assertThat(scenario.connectClient(leaderId).deleteRecords(offset)).isEqualTo("logStartOffset=" + offset);
+    }
+
+    private void commitBatches(int batchCount) {
+        for (int index = 0; index < batchCount; index++) {
+            scenario.commitRecords(A, 50);
+        }
+    }
+}
