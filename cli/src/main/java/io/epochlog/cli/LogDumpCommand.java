@@ -161,12 +161,11 @@ final class LogDumpCommand implements Callable<Integer> {
     }
 
     private void printStore(Path directory) throws IOException {
-        // Locking would otherwise create the directory, or a lock file in an unrelated one.
-        if (!Files.exists(directory.resolve(FileDisk.LOCK_FILE))) {
+        if (StoreInspector.IDENTITY_PATHS.stream().map(directory::resolve).allMatch(Files::notExists)) {
             throw new CommandException(
                     directory + " is not a broker's data directory; in a local cluster, those are DIR/data/node-ID");
         }
-        try (FileDisk disk = FileDisk.lockDirectory(directory)) {
+        try (FileDisk disk = FileDisk.lockDirectoryForReading(directory)) {
             StoreInspector inspector = StoreInspector.open(disk);
             if (selection.partition != null) {
                 inspector.visitBatches(

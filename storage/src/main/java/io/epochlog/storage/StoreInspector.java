@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Confined to one thread; every method blocks.
  */
 public final class StoreInspector {
+    /** A broker's directory has at least one of these files. */
+    public static final List<String> IDENTITY_PATHS = List.of(DataDirectory.IDENTITY, IdentityFiles.COPY_PATH);
+
     private static final int READ_BYTES = 1 << 20;
 
     private final Disk disk;

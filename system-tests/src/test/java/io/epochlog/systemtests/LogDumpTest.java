@@ -9,6 +9,8 @@ import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,20 @@ class LogDumpTest {
         }
         assertThat(values).isEqualTo(acknowledged.stream().map(LogRecord::value).toList());
         dumpLog(leaderId, "--partition", "events-0").assertFailure("is not TOPIC_ID-INDEX");
+    }
+
+    @Test
+    void readsDirectoryWithoutLockFileOnlyIfItsBrokerIsStopped() throws Exception {
+        fixture.getCluster().waitUntilHealthy();
+        Path lockFile = fixture.getCluster().getDirectory().getDataDirectory(0).resolve(".lock");
+        Files.delete(lockFile);
+        dumpLog(0).assertFailure("in use");
+
+        fixture.allowStoppedNodes();
+        fixture.getCluster().killNode(0);
+
+        assertThat(dumpLog(0).assertSuccess().output()).contains("Broker: 0");
+        assertThat(lockFile).doesNotExist();
     }
 
     private CommandResult dumpLog(int nodeId, String... options) {

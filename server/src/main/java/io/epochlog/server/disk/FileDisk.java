@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A data directory on the real file system, locked against other processes until {@link #close}. Thread-safe. */
 public final class FileDisk implements Disk, Closeable {
@@ -42,11 +43,11 @@ public final class FileDisk implements Disk, Closeable {
     private final Path root;
     private final FileStore fileStore;
     private final long blockSize;
-    private final FileChannel lockChannel;
+    private final @Nullable FileChannel lockChannel;
     private final DirectoryLock directoryLock;
     private final ReadRetrier retrier = new ReadRetrier();
 
-    private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel, DirectoryLock directoryLock)
+    private FileDisk(Path root, FileStore fileStore, @Nullable FileChannel lockChannel, DirectoryLock directoryLock)
             throws IOException {
         blockSize = fileStore.getBlockSize();
         this.root = root;
@@ -60,18 +61,38 @@ public final class FileDisk implements Disk, Closeable {
         Path root = directory.toAbsolutePath().normalize();
         try {
             createDurably(root);
-            FileStore fileStore = Files.getFileStore(root);
-            FileChannel lockChannel = openChannel(root.resolve(LOCK_FILE));
-            // Releases up to 0.3.1 lock only the file, which another program can delete.
-            DirectoryLock directoryLock = tryLock(lockChannel) ? DirectoryLock.tryLock(root) : null;
-            if (directoryLock == null) {
-                lockChannel.close();
-                throw new OperatorException("data.directory=" + root + " is in use by another process");
-            }
-            return new FileDisk(root, fileStore, lockChannel, directoryLock);
+            return acquireLocks(root, Files.getFileStore(root), openChannel(root.resolve(LOCK_FILE)), false);
         } catch (IOException failure) {
             throw new OperatorException("data.directory=" + root + " is not a writable directory: " + failure, failure);
         }
+    }
+
+    /** Locks an existing directory without creating or writing a file, so that it can be on a read-only mount. */
+    public static FileDisk lockDirectoryForReading(Path directory) {
+        Path root = directory.toAbsolutePath().normalize();
+        Path lockFile = root.resolve(LOCK_FILE);
+        try {
+            return acquireLocks(
+                    root,
+                    Files.getFileStore(root),
+                    Files.notExists(lockFile) ? null : FileChannel.open(lockFile, StandardOpenOption.READ),
+                    true);
+        } catch (IOException failure) {
+            throw new OperatorException("data.directory=" + root + " is not a readable directory: " + failure, failure);
+        }
+    }
+
+    private static FileDisk acquireLocks(Path root, FileStore fileStore, @Nullable FileChannel lockChannel, boolean readOnly)
+            throws IOException {
+        // Releases up to 0.3.1 lock only the file, which another program can delete.
+        DirectoryLock directoryLock = lockChannel == null || tryLock(lockChannel, readOnly) ? DirectoryLock.tryLock(root) : null;
+        if (directoryLock == null) {
+            if (lockChannel != null) {
+                lockChannel.close();
+            }
+            throw new OperatorException("data.directory=" + root + " is in use by another process");
+        }
+        return new FileDisk(root, fileStore, lockChannel, directoryLock);
     }
 
     /** Opens one existing file, without the lock of its directory. */
@@ -229,7 +250,9 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void close() throws IOException {
         directoryLock.close();
-        lockChannel.close();
+        if (lockChannel != null) {
+            lockChannel.close();
+        }
     }
 
     private void checkBlockSize() {
@@ -262,9 +285,9 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
-    private static boolean tryLock(FileChannel channel) throws IOException {
+    private static boolean tryLock(FileChannel channel, boolean shared) throws IOException {
         try {
-            return channel.tryLock() != null;
+            return channel.tryLock(0, Long.MAX_VALUE, shared) != null;
         } catch (OverlappingFileLockException _) {
             return false;
         }
