@@ -35,10 +35,4 @@ rejoins. `chown -R` on a stopped broker looks like `cp -a`, and causes one full 
 writes for hours, so a replica that writes need waits only 1 s unless damage has shown, and is checked in the background. Waiting
 would add no copy of the records, and the next replica to join is checked in full.
 
-**Open: only an extent changes.** A tester (a model) read that the check ignores the change times of extents. On real processes, a broker with 64 KiB
-of zeros in its oldest extent became ready without a finding; after `chown -R` it repaired them first. An extent is complete before it gets its name, so
-this takes a damaged backup or an interrupted restore that skips the segments. Reads and the scrub then treat it as any other damage.
-
-No fix was attempted. A `stat` of each extent would add two million lookups to every rejoin with a month of data. A check of the newest 4,096 is
-feasible, but must exempt those that the broker itself moves or punches after the manifest.
-`holeInARestoredExtentIsFoundBeforeTheReplicaJoins` is the expected failure.
+A restore that changes only an extent has [its own entry](bug-restored-extent-unverified.md).

@@ -33,7 +33,7 @@ The testers' scripts for eight storage findings and six producer findings were r
 | A librdkafka consumer stalls after connection resets | Not run; it loses nothing. |
 | Refusals of a partly equal batch, or of one under a deleted batch without a digest | [Fixed](bug-equal-records-under-reused-sequence.md) on a connection that named a client that keeps timestamps. For KafkaJS, either can be a retry. |
 | A new epoch with the timestamps of deleted records is refused | Read. A digest covers only a first record and a whole batch, while librdkafka renumbers any suffix. It would be proof only for a producer with at most five batches of one record, so it was not built. |
-| The check of a restored directory ignores the ctime of extents | Read. An extent is complete when it gets its path, so a live backup has no hole in it. Other damage in a backup waits for a read or the scrub. |
+| The check of a restored directory ignores the ctime of extents | [Fixed](bug-restored-extent-unverified.md) in 0.3.3. |
 | kafka-ts 1.4 stores its very first record twice | Seen in two of three runs on 0.3.0, and in one of three on 0.3.1. Not diagnosed; the producer IDs of the two copies were not compared. |
 | Five of the simulator's seeds above 900,200,000 fail | Two destroy both identity files, so the broker refuses to start, as documented. Three have an `INVALID_RECORD` in a run with damage and retention. Those fit `SegmentDropMatchTest`'s expected failure, but were not diagnosed. |
 

@@ -331,7 +331,9 @@ final class FollowerSession {
          */
         private boolean grantCredit(boolean startsFetching) {
             long newLiveLimit = durableLiveBytes + context.settings().liveWindowBytes();
-            long newCatchUpLimit = context.store().hasCatchUpSpace() ? Math.max(catchUpLimitBytes, durableCatchUpBytes + getCatchUpWindowBytes()) : catchUpLimitBytes;
+            long newCatchUpLimit = context.store().hasCatchUpSpace()
+                    ? Math.max(catchUpLimitBytes, durableCatchUpBytes + getCatchUpWindowBytes())
+                    : catchUpLimitBytes;
             if ((newLiveLimit == liveLimitBytes && newCatchUpLimit == catchUpLimitBytes)
                     || (context.store().isReserveExhausted() && !startsFetching)) {
                 return false;

@@ -123,7 +123,9 @@ final class Subscription {
 
     /** Returns whether commits wait for this follower, or are about to. */
     boolean isLive() {
-        return progress.isRequired() || (reachedLogEnd && progress.healthy) || (leader.needsAnotherMember() && !needsCatchUpSpace());
+        return progress.isRequired()
+                || (reachedLogEnd && progress.healthy)
+                || (leader.needsAnotherMember() && !needsCatchUpSpace());
     }
 
     /** Returns whether the follower's disk is full, and this subscription must not wait for its catch-up credit. */

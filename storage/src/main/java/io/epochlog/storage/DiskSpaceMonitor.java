@@ -56,7 +56,8 @@ final class DiskSpaceMonitor {
         long unmeasuredBytes = walAddress - measuredWalAddress;
         long uncheckpointedBytes = walAddress - measuredCheckpointAddress;
         return !isDiskFull()
-                || usableBytes - unmeasuredBytes - uncheckpointedBytes - sizeBytes >= reserveBytes / CATCH_UP_RESERVE_DIVISOR;
+                || usableBytes - unmeasuredBytes - uncheckpointedBytes - sizeBytes
+                        >= reserveBytes / CATCH_UP_RESERVE_DIVISOR;
     }
 
     long getUsableBytes() {
@@ -93,7 +94,10 @@ final class DiskSpaceMonitor {
         checking = true;
         long startWalAddress = walAddress;
         long checkpointAddress = cache.getCheckpointedAddress();
-        context.writeWithRetry(context.threads().getWalThread(), context.disk()::getUsableBytes, measuredBytes -> completeCheck(measuredBytes, startWalAddress, checkpointAddress));
+        context.writeWithRetry(
+                context.threads().getWalThread(),
+                context.disk()::getUsableBytes,
+                measuredBytes -> completeCheck(measuredBytes, startWalAddress, checkpointAddress));
     }
 
     private void completeCheck(long measuredBytes, long startWalAddress, long checkpointAddress) {

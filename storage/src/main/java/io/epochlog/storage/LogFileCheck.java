@@ -175,7 +175,7 @@ final class LogFileCheck {
                 reader -> new SegmentInspector(reader, partitionId, segment, storedLog.batchEpochs())
                         .verifyChunks(offset),
                 intact -> checkRanges(ranges, intact.endOffset(), onFailure),
-_ -> failCheck(onFailure),
+                _ -> failCheck(onFailure),
                 null);
     }
 

@@ -117,7 +117,8 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
         if (ids.isEmpty()) {
             return null;
         }
-        long startOffset = findExcludedOffset(segment.baseOffset() - 1, segment.endOffset(), id -> id < ids.first()) + 1;
+        long startOffset =
+                findExcludedOffset(segment.baseOffset() - 1, segment.endOffset(), id -> id < ids.first()) + 1;
         long endOffset = findExcludedOffset(segment.endOffset(), startOffset - 1, id -> id > ids.last());
         return startOffset < endOffset ? new OffsetRange(startOffset, endOffset) : null;
     }
@@ -133,7 +134,8 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
         while (Math.abs(includedOffset - excludedOffset) > 1) {
             long offset = excludedOffset + (includedOffset - excludedOffset) / 2;
             List<BatchReference> references = readNextReferences(offset);
-            if (!references.isEmpty() && references.stream().mapToLong(BatchReference::extentId).allMatch(excluded)) {
+            if (!references.isEmpty()
+                    && references.stream().mapToLong(BatchReference::extentId).allMatch(excluded)) {
                 excludedOffset = offset;
             } else {
                 includedOffset = offset;
@@ -144,7 +146,8 @@ record SegmentInspector(SegmentReader reader, PartitionId partitionId, Segment s
 
     /** Returns the references of the first chunk that has any, within {@link #READ_BYTES} from {@code offset}. */
     private List<BatchReference> readNextReferences(long offset) throws DamagedDataException {
-        for (SegmentIndex.Entry chunk : reader.selectChunks(partitionId, segment, offset, segment.endOffset(), READ_BYTES)) {
+        for (SegmentIndex.Entry chunk :
+                reader.selectChunks(partitionId, segment, offset, segment.endOffset(), READ_BYTES)) {
             if (chunk.referenced()) {
                 return reader.readChunk(partitionId, segment, chunk).listReferences();
             }

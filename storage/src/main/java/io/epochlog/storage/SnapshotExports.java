@@ -116,7 +116,10 @@ final class SnapshotExports {
         ProducerRunPolicy policy =
                 new ProducerRunPolicy(context.settings(), journal.getState().getFeatureVersion());
         export.estimatedBytes = estimateExportBytes(key.log().getStoredLog());
-        long totalBytes = export.estimatedBytes + exports.values().stream().mapToLong(other -> other.estimatedBytes).sum();
+        long totalBytes = export.estimatedBytes
+                + exports.values().stream()
+                        .mapToLong(other -> other.estimatedBytes)
+                        .sum();
         if (!journal.getDiskSpace().hasCatchUpSpace(totalBytes)
                 && key.log().getStoredLog().startProducers().runs().stream().anyMatch(policy::isLarge)) {
             // The file could use up the reserve, which elections and retention need.
@@ -137,7 +140,11 @@ final class SnapshotExports {
 
     /** An export writes intermediate runs, and then merges them into its file. */
     private static long estimateExportBytes(StoredLog storedLog) {
-        return 2L * ProducerBlocks.BLOCK_BYTES * storedLog.listProducerFiles().stream().mapToLong(ProducerRun::blockCount).sum();
+        return 2L
+                * ProducerBlocks.BLOCK_BYTES
+                * storedLog.listProducerFiles().stream()
+                        .mapToLong(ProducerRun::blockCount)
+                        .sum();
     }
 
     private void completeExport(

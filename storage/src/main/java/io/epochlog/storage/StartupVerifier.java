@@ -64,7 +64,8 @@ final class StartupVerifier {
         }
     }
 
-    StartupVerifier(StoreContext context, StoreJournal journal, VerificationMarker.VerifiedTimes verifiedTimes) throws IOException {
+    StartupVerifier(StoreContext context, StoreJournal journal, VerificationMarker.VerifiedTimes verifiedTimes)
+            throws IOException {
         this.context = context;
         this.journal = journal;
         extentSearch = new ChangedExtentSearch(context, journal.getState(), verifiedTimes.extentTimeMs());
@@ -87,7 +88,8 @@ final class StartupVerifier {
                             log,
                             progress,
                             check -> check.findChangedSegments(
-                                    verifiedTimes.segmentTimeMs(), segments -> requestSegmentCheck(log, progress, segments)));
+                                    verifiedTimes.segmentTimeMs(),
+                                    segments -> requestSegmentCheck(log, progress, segments)));
                 }
             }
         }
@@ -181,7 +183,10 @@ final class StartupVerifier {
                 && log.getStoredLog().segments().stream().anyMatch(Segment::hasExtents);
         if ((checksExtents || !segments.isEmpty()) && !progress.fullCheckRequested) {
             changedSegmentChecks.addCheck(
-                    log, progress, check -> extentSearch.awaitResult(extentIds -> check.checkChangedFiles(segments, extentIds, () -> requestFullCheck(log))));
+                    log,
+                    progress,
+                    check -> extentSearch.awaitResult(
+                            extentIds -> check.checkChangedFiles(segments, extentIds, () -> requestFullCheck(log))));
             context.loop().scheduleMs(CHANGED_SEGMENTS_TIMEOUT_MS, () -> releaseIfRequired(progress));
         }
     }

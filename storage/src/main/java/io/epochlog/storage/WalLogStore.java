@@ -36,7 +36,11 @@ public final class WalLogStore implements LogStore {
     private final DirectoryMonitor directoryMonitor;
     private DirectoryIdentity identity;
 
-    private WalLogStore(StoreContext context, DirectoryIdentity identity, StoreJournal journal, VerificationMarker.VerifiedTimes verifiedTimes)
+    private WalLogStore(
+            StoreContext context,
+            DirectoryIdentity identity,
+            StoreJournal journal,
+            VerificationMarker.VerifiedTimes verifiedTimes)
             throws IOException {
         this.context = context;
         this.identity = identity;

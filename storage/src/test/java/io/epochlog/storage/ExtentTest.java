@@ -85,6 +85,30 @@ class ExtentTest {
     }
 
     @Test
+    void startupAttributesNoMoveOrFreedBlockToARestore() throws IOException {
+        assumeTrue(featureVersion >= FeatureVersion.V2);
+        for (boolean deletesLog : List.of(false, true)) {
+            writeLogs(1, VALUE_BYTES);
+            fixture.forceCheckpoint();
+            if (deletesLog) {
+                fixture.store.deleteLog(StoreFixture.PARTITION);
+                fixture.forceCheckpoint();
+                fixture.waitUntil(() -> fixture.getCount("discarded_bytes") > 0);
+            }
+            fixture.node.kill();
+            long lastChangeMs = 0;
+            for (String path : fixture.listFiles(".extent")) {
+                lastChangeMs =
+                        Math.max(lastChangeMs, fixture.disk.getFileTimes(path).changeTimeMs());
+            }
+
+            VerificationMarker.VerifiedTimes times = VerificationMarker.createMarker(fixture.disk);
+
+            assertThat(lastChangeMs).isGreaterThan(times.segmentTimeMs()).isLessThanOrEqualTo(times.extentTimeMs());
+        }
+    }
+
+    @Test
     void adoptionAndRetentionSurvivePowerLossAtEveryOperation() throws IOException {
         boolean crashed = true;
         for (int operationCount = 0; crashed; operationCount++) {

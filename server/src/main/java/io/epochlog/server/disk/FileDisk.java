@@ -82,10 +82,11 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
-    private static FileDisk acquireLocks(Path root, FileStore fileStore, @Nullable FileChannel lockChannel, boolean readOnly)
-            throws IOException {
+    private static FileDisk acquireLocks(
+            Path root, FileStore fileStore, @Nullable FileChannel lockChannel, boolean readOnly) throws IOException {
         // Releases up to 0.3.1 lock only the file, which another program can delete.
-        DirectoryLock directoryLock = lockChannel == null || tryLock(lockChannel, readOnly) ? DirectoryLock.tryLock(root) : null;
+        DirectoryLock directoryLock =
+                lockChannel == null || tryLock(lockChannel, readOnly) ? DirectoryLock.tryLock(root) : null;
         if (directoryLock == null) {
             if (lockChannel != null) {
                 lockChannel.close();

@@ -4,6 +4,7 @@ import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.simulator.NodeSettings;
@@ -12,7 +13,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Replicas catch up from a full disk's reserve, but leave the part that checkpoints and consumer groups need. */
 final class DiskReserveTest {
@@ -23,11 +27,16 @@ final class DiskReserveTest {
     private static final ReplicationSettings REPLICATION =
             new ReplicationSettings(4_000_000, 1_000, 8_192, 4_096, 2_048, 8, 1_000, 64);
 
-    private final ClusterScenario scenario = new ClusterScenario(
-            3,
-            List.of(List.of(A, B, C)),
-            new NodeSettings(DEFAULTS.storage(), REPLICATION, DEFAULTS.kafkaApi(), DEFAULTS.controller(), DEFAULTS.raft()),
-            Map.of());
+    private ClusterScenario scenario = createScenario(Map.of());
+
+    private static ClusterScenario createScenario(Map<String, String> topicSettings) {
+        return new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(
+                        DEFAULTS.storage(), REPLICATION, DEFAULTS.kafkaApi(), DEFAULTS.controller(), DEFAULTS.raft()),
+                topicSettings);
+    }
 
     @Test
     void deletionFreesTheDiskOfAFollowerThatWasFarBehindInAFailover() throws IOException {
@@ -39,7 +48,33 @@ final class DiskReserveTest {
 
         scenario.simulation.tryRunUntil(() -> scenario.listIsr().contains(C), Scenario.TIMEOUT_MS);
         assertThat(scenario.listIsr()).containsExactly(A, B, C);
-        assertThat(scenario.getNode(C).getMetrics().getCount("storage_failed_writes_total")).isZero();
+        assertThat(scenario.getNode(C).getMetrics().getCount("storage_failed_writes_total"))
+                .isZero();
+    }
+
+    /** Retention runs only in a committed epoch, which needs a second replica with the whole log. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void retentionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown() {
+        Scenario.runSetUp(() -> {
+            scenario = createScenario(Map.of("retention.ms", "30000"));
+            assertThatNoException().isThrownBy(() -> failOverWithFullFollower(600));
+            return assertThat(scenario.getLog(B).getLogStartOffset()).isZero();
+        });
+
+        scenario.runForMs(45_000);
+
+        assertThat(scenario.getBroker(C).node().getStore().isDiskFull()).isFalse();
+    }
+
+    @Test
+    void deletionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown() throws IOException {
+        failOverWithFullFollower(600);
+
+        deleteAllRecords(B);
+
+        scenario.waitUntil(Objects.requireNonNull(scenario.findLeader(B, Scenario.PARTITION_ID))::canCommit);
+        scenario.commitRecords(B, 1);
     }
 
     @Test
@@ -49,7 +84,8 @@ final class DiskReserveTest {
 
         failOverWithFullFollower(600);
 
-        KafkaTestClient client = scenario.connectClient(scenario.connectClient(B).findCoordinatorId());
+        KafkaTestClient client =
+                scenario.connectClient(scenario.connectClient(B).findCoordinatorId());
         assertThat(client.commitGroupOffset(1)).isEqualTo("committed");
     }
 
