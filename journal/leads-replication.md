@@ -52,7 +52,7 @@ named in such a row already existed.
 | ID | Verdict | Evidence |
 |---|---|---|
 | L8 | Fixed | `DamageTest.emptiedMemberIsNoEvidenceThatADamagedBatchIsUncommitted`; passed on real processes |
-| L17, X15 | Fixed while the brokers run; no fix is possible for a jump while they are down; open for a restart after the jump | [Jump of all clocks](bug-jump-of-all-clocks.md). [Two clocks](bug-retention-after-clock-error.md) are fixed for epochs that last `retention.ms`. That nothing expires without a quorum is allowed by the brief, which asks for no expiry |
+| L17, X15 | Fixed for a jump while the brokers run, also across a restart; no fix is possible for one while they are down | [Jump of all clocks](bug-jump-of-all-clocks.md). [Two clocks](bug-retention-after-clock-error.md) are fixed for epochs that last `retention.ms`. That nothing expires without a quorum is allowed by the brief, which asks for no expiry |
 | L19, X7 | Dropping what the forced leader lacks is the operator's explicit choice. Dropping what it holds is fixed, except for one case without a possible fix and one open case. The unassigned replica's uncommitted tail is fixed | [Lost lineage](bug-lost-lineage.md), [unassigned replica](bug-unassigned-tail-without-lineage.md) |
 | W6 | Fixed | `LostLineageTest.divergenceStaysExact`; passed on real processes |
 | W7, X19 | Fixed for elections with a gap. Forcing one before feature version 2 is the operator's explicit choice | `PrunedEpochScenarioTest.divergenceStaysExactAfterLineageAndHistoryArePruned`. The upper bound concerns only expired positions, which get `OFFSET_OUT_OF_RANGE` and have not diverged (`retainedPositionsStayExactAndExpiredOnesAreOutOfRange`). Elections at both versions were only read: the consumer gets an error or an offset below the log start |

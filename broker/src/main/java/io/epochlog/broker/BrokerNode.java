@@ -55,7 +55,9 @@ public final class BrokerNode {
         BrokerNode node = new BrokerNode(runtime, settings, store);
         RepairPeers peers = new AssignedRepairPeers(runtime, node.controller, node.replicas, store.getRepairSource());
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
-        ObservedLineages observedLineages = new ObservedLineages(runtime);
+        EventLoop diskLoop = runtime.threads().startLoop("lineages");
+        new ClockJumpFile(runtime, diskLoop).attachReplicas(node.replicas);
+        ObservedLineages observedLineages = new ObservedLineages(runtime, diskLoop);
         node.controller.addMetadataListener(observedLineages::applyUpdate);
         IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas, observedLineages);
         node.store.setListener(cycle);

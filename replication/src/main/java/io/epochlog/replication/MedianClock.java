@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +37,11 @@ final class MedianClock {
     /** Otherwise the wrong clock of a peer that has stopped would later form a majority with another wrong clock. */
     private static final long SAMPLE_EXPIRY_MS = 2_000;
 
+    /** Smaller changes of the median, as from delayed readings, cause no write. */
+    private static final long MIN_STORED_JUMP_MS = 5_000;
+
+    private static final int MAX_STORED_JUMP_COUNT = 1_024;
+
     private final EventLoop loop;
     private final int localBrokerId;
     private final Supplier<MetadataImage> imageSource;
@@ -47,6 +53,9 @@ final class MedianClock {
     private long lastPeerContactMs = Long.MIN_VALUE / 2;
 
     private long lastSameHostContactMs = Long.MIN_VALUE / 2;
+    private List<ClockJump> unappliedJumps = List.of();
+    private Consumer<List<ClockJump>> jumpListener = _ -> {};
+    private long storedOffsetMs = Long.MIN_VALUE / 2;
     private boolean ready;
     private ClockOffset median;
     private ClockOffset localOffset;
@@ -113,6 +122,11 @@ final class MedianClock {
         return minimum == null ? expiryTimeMs : Math.min(expiryTimeMs, nowMs + minimum.getValue());
     }
 
+    void restoreJumps(List<ClockJump> storedJumps, Consumer<List<ClockJump>> listener) {
+        unappliedJumps = storedJumps;
+        jumpListener = listener;
+    }
+
     /** Returns the live brokers of other hosts if this broker has lately heard only its own host, and otherwise none. */
     List<BrokerIncarnation> listMissingClocks() {
         if (lastSameHostContactMs - lastPeerContactMs <= SAMPLE_EXPIRY_MS) {
@@ -162,11 +176,40 @@ final class MedianClock {
                 offsetsByHost.values().stream().map(MedianClock::computeMedian).toList());
         if (findExpiryTimeMs().isPresent()) {
             long offsetMs = roundUpMs(median.upperMs()) - STAMP_RESOLUTION_MS;
-            while (!minOffsetsByTime.isEmpty() && minOffsetsByTime.lastEntry().getValue() >= offsetMs) {
-                minOffsetsByTime.pollLastEntry();
+            applyStoredJumps(offsetMs);
+            recordOffset(loop.getMonotonicMs(), offsetMs);
+            if (Math.abs(offsetMs - storedOffsetMs) >= MIN_STORED_JUMP_MS) {
+                storedOffsetMs = offsetMs;
+                jumpListener.accept(listJumps(offsetMs));
             }
-            minOffsetsByTime.putIfAbsent(loop.getMonotonicMs(), offsetMs);
         }
+    }
+
+    private void recordOffset(long monotonicMs, long offsetMs) {
+        while (!minOffsetsByTime.isEmpty() && minOffsetsByTime.lastEntry().getValue() >= offsetMs) {
+            minOffsetsByTime.pollLastEntry();
+        }
+        minOffsetsByTime.putIfAbsent(monotonicMs, offsetMs);
+    }
+
+    /** A stored jump with a future time was corrected while this broker was down. */
+    private void applyStoredJumps(long offsetMs) {
+        for (ClockJump jump : unappliedJumps) {
+            if (jump.timeMs() - offsetMs < loop.getMonotonicMs()) {
+                recordOffset(jump.timeMs() - offsetMs, offsetMs - jump.distanceMs());
+            }
+        }
+        unappliedJumps = List.of();
+    }
+
+    /** Returns the newest jumps, in ascending order of time. */
+    private List<ClockJump> listJumps(long offsetMs) {
+        return minOffsetsByTime.descendingMap().entrySet().stream()
+                .map(entry -> new ClockJump(entry.getKey() + offsetMs, offsetMs - entry.getValue()))
+                .filter(jump -> jump.distanceMs() >= MIN_STORED_JUMP_MS)
+                .limit(MAX_STORED_JUMP_COUNT)
+                .toList()
+                .reversed();
     }
 
     /** A peer on this host shares its clock. It confirms that clock only if the cluster has no other. */

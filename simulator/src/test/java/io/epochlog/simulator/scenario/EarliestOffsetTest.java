@@ -88,6 +88,15 @@ final class EarliestOffsetTest {
     }
 
     @Test
+    void followerThatCannotSyncDelaysTheExpiryOnlyUntilTheTimeout() {
+        scenario.getNode(C).stallLoops("wal", 60_000);
+
+        scenario.runForMs(RETENTION_MS + 7_000);
+
+        assertThat(listEarliestOffset(A)).isEqualTo("offset=10");
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void expiryHoldsAfterAReplicaThatMissedItIsForcedToLead() {
         String earliestOffset = Scenario.runSetUp(() -> {

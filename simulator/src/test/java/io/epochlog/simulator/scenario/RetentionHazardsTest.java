@@ -116,6 +116,37 @@ final class RetentionHazardsTest {
         assertExpiryAfterRetention(A, B, C);
     }
 
+    @ParameterizedTest(name = "restartCount={0}")
+    @ValueSource(ints = {1, 2})
+    void jumpOfAllClocksBeforeARestartDeletesNothingEarly(int restartCount) {
+        setRetention(A, 3 * RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        shiftAllClocks(DAY_MS);
+
+        for (int index = 0; index < restartCount; index++) {
+            scenario.runForMs(3_000);
+            restartAllBrokers(0);
+        }
+
+        scenario.runForMs(2 * RETENTION_MS);
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+        scenario.runForMs(RETENTION_MS);
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    @Test
+    void jumpThatIsCorrectedDuringARestartDelaysNoExpiry() {
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        shiftAllClocks(DAY_MS);
+        scenario.runForMs(RETENTION_MS / 2);
+
+        restartAllBrokers(-DAY_MS);
+
+        scenario.runForMs(RETENTION_MS / 2 + 2_000);
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
     @Test
     void provisionalStampDoesNotKeepEarlierRecords() {
         scenario.commitRecords(A, 10);
@@ -237,6 +268,12 @@ final class RetentionHazardsTest {
             return listLogStarts(A, B, C);
         });
         assertThat(logStarts).containsOnly(10L);
+    }
+
+    private void restartAllBrokers(long clockDeltaMs) {
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        shiftAllClocks(clockDeltaMs);
+        scenario.recoverBrokers(A, B, C);
     }
 
     private void shiftAllClocks(long deltaMs) {
