@@ -254,10 +254,12 @@ final class InSyncSet {
         }
         if (members.size() >= MIN_RECORDED_COUNT
                 && proposalVersion == NO_PROPOSAL
-                && !(members.size() == state.isr().size() && members.containsAll(state.isr()))
-                // Followers that are lost together time out at different ticks, and the next leader needs them all.
-                && !(state.isr().containsAll(members)
-                        && isCutOff(nowMs, context.settings().stallTimeoutMs() / 2))) {
+                && !(members.size() == state.isr().size() && members.containsAll(state.isr()))) {
+            // Followers that are lost together time out at different ticks, and the next leader needs them all.
+            if (state.isr().containsAll(members) && isCutOff(nowMs, context.settings().stallTimeoutMs() / 2)) {
+                removalDeferred = true;
+                return;
+            }
             followers.forEach(follower -> follower.proposed = members.contains(follower.getIdentity()));
             submitProposal(
                     new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members));
