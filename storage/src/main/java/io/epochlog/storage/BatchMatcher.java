@@ -188,6 +188,8 @@ final class BatchMatcher {
         ambiguous |= !originalPassed
                 && (lowerEpochBatchCount == 0 || answeredOffset < 0)
                 && (received.epoch() == 0 || maxTimestampMs >= minTimestampMs);
+        // An unlisted predecessor is no gap before a deleted, answered batch that only the cache still holds.
+        previousMayBeSuccessor &= previous == null || previous.getEndOffset() > answeredOffset;
     }
 
     /** Notes that the original can be below {@code endOffset} without being listed. */

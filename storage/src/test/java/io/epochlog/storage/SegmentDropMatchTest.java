@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Dropping a segment must not fail a batch for which the log had the proof. */
 class SegmentDropMatchTest {
@@ -73,6 +74,44 @@ class SegmentDropMatchTest {
         fixture.forceCheckpoint();
 
         assertThat(matchBatch(fixture, createBatch(0, 0, 100, "a"))).isEqualTo(new BatchMatch.Stored(0, 1));
+    }
+
+    /** The cache lists more dropped batches than the producer entry's five, so its oldest one has no listed predecessor. */
+    @ParameterizedTest(name = "skippedCount={0}")
+    @ValueSource(ints = {0, 1})
+    void droppedBatchesInTheCacheConflictOnlyAfterSkippedSequences(int skippedCount) {
+        StoreFixture fixture = startStore(1);
+        appendBatch(fixture, createBatch(0, 0, 100, "a"));
+        fixture.getLog().advanceHighWatermark(1);
+        fixture.evictCache();
+        for (int index = 1; index <= 12; index++) {
+            appendBatch(fixture, createBatch(0, index < 12 ? index : index + skippedCount, 100, "a" + index));
+        }
+        expireRecords(fixture);
+        fixture.forceCheckpoint();
+        fixture.waitUntil(() -> fixture.listFiles(".segment").isEmpty());
+        ByteBuffer batch = createBatch(1, 0, 100, "new");
+
+        assertThat(matchBatch(fixture, batch)).isEqualTo(skippedCount == 0 ? ABSENT : new BatchMatch.Conflict(false));
+        assertThat(matchBatch(fixture, createBatch(1, 0, 100, "a1"))).isEqualTo(new BatchMatch.Conflict(false));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the truncated chunk has the timestamps of its remaining batches",
+            withExceptions = AssertionFailedError.class)
+    void timestampBoundOfDamagedSegmentExcludesTruncatedBatches() {
+        StoreFixture fixture = startStore(1);
+        appendBatch(fixture, createBatch(0, 0, 100, "a"));
+        appendBatch(fixture, createBatch(0, 1, 200, "b"));
+        fixture.forceCheckpoint();
+        fixture.awaitCompletion(done -> fixture.getLog().truncate(new LogPosition(0, 1), false, done));
+        fixture.awaitDurable();
+        fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 8 * BatchHeader.SIZE_BYTES);
+        expireRecords(fixture);
+        fixture.evictCache();
+
+        assertThat(matchBatch(fixture, createBatch(1, 0, 200, "b"))).isEqualTo(ABSENT);
     }
 
     private static StoreFixture startStore(long seed) {
