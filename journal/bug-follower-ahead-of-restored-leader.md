@@ -10,6 +10,8 @@ then read an entry beyond its log.
 **Fix.** The leader drops such an acknowledgement, and logs an error that names `cluster recover`. The brokers' copies decide whether the
 restored log may act, as they do when the later entries are not in a snapshot.
 
-**Test.** `RestoredControllersTest.controllerWithLaterSnapshotDoesNotCrashRestoredLeader`.
+**Test.** `RestoredControllersTest.controllerWithLaterSnapshotDoesNotCrashRestoredLeader`. On 0.3.1 with only this fix, seed 910074124 passes.
+Seed 910068089 no longer crashes, but fails the progress check: both followers are ahead, so no controller becomes active. Only the leader's log names
+`cluster recover`, and the simulated operator reads no logs. After that command, the seed passes every check.
 
 **Cost.** That controller counts for no majority until the recovery.

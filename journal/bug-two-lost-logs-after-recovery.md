@@ -17,6 +17,9 @@ Three later seeds end in the same state:
 | 900137031 | 99531329 | All three: two such followers, still empty, and the forced leader's rolled-back disk |
 | 900138783 | 99531329 | A rolled-back disk, and the empty log of a replica that a reassignment added after the recovery |
 
+So do six seeds of 0.3.1, with two or three flagged logs: 910020039, 910063116, and, during a reassignment with five replicas, 910020871, 910028110,
+910040995 and 910060031. In each, a forced election keeps every committed record.
+
 **Not fixed.** The same reports arise if the two flagged replicas were the ISR and lost acknowledged records, and then only an operator may
 elect (R9). Storing the partition's epoch with each flag should decide the first seed, because a log that holds a later epoch has everything that
 was committed before the loss. That needs a new format and a new run of the model of R16, and would not decide the second seed. It was not built.

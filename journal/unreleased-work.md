@@ -79,9 +79,9 @@ A seed reproduces only at its commit, so scenario tests are the evidence, unless
 | About 35,600 from 900,000,000 | 3b83173d | 20 |
 | About 40,100 from 900,100,000 | 99531329 | 9 |
 | About 37,200 from 900,200,000 | 43fb722b | 10 |
-| The first 88,000 from 910,000,000 | 193e40d8, the code of 0.3.1 | 22 |
+| 100,000 from 910,000,000 | 193e40d8, the code of 0.3.1 | 24 |
 
-Each campaign was stopped for newer code, so none ran its coverage check. These are too few seeds to exclude faults as rare as those of the first table.
+The campaigns before that of 0.3.1 were stopped for newer code, so none of them ran its coverage check. These are too few seeds to exclude faults as rare as those of the first table.
 
 | Seeds | Cause | State |
 |---|---|---|
@@ -96,11 +96,19 @@ Each campaign was stopped for newer code, so none ran its coverage check. These 
 | 900001031 (0.3.0) | A broker that restarts at feature version 1 has no record of its losses, and flags every log until it rejoins. It was therefore no witness that the leader's damaged batch was uncommitted | Open; an operator can now [force the leader](bug-emptied-replica-as-evidence.md). `DamageTest` has an expected failure, which passes at version 2. A fix needs the controller's evidence in the registration's reply, and was not tried |
 | 900031216 (0.3.0) | A leader without its one member heard a follower with a full disk | [Fixed](bug-leader-that-cannot-commit.md); it passes on 0.3.0 with that fix |
 | 900219993 | Two empty logs after a recovery | [Open](bug-two-lost-logs-after-recovery.md) |
-| 900212988 | A forced leader had lost the only copy of its segments, so no follower could be rebuilt. It logs a warning for each attempt | Open, without a test; the remedies of docs/operations.md were not tried |
+| 900212988, 910041444, 910042733 | A forced leader lost the only copy of records that its followers had deleted | [Open](bug-forced-leader-without-only-copy.md) |
 | 900214886, 900225388 | By their timelines, the leader's copy of the retried batch was damaged when it expired | [Open](bug-conflict-after-segment-drop.md) |
-| 900231775 | A needless refusal with constant timestamps. The oldest listed batch was deleted but still compared, and `checkSkippedSequences` took its unlisted predecessor for a gap | Open. Traced with a patched build; a unit test for it did not fail, so nothing was changed |
-| 910068089, 910074124 | A follower ahead of a restored Raft leader | [Fixed](bug-follower-ahead-of-restored-leader.md); the fix was not tried on these seeds |
+| 900231775 | A deleted predecessor counted as skipped sequences | [Fixed](bug-unlisted-predecessor-taken-for-gap.md); it passes with that fix |
+| 910068089, 910074124 | A follower ahead of a restored Raft leader | The crash is [fixed](bug-follower-ahead-of-restored-leader.md). With that fix the second passes, and the first needs `cluster recover` |
 | 910002350, 910032820, 910073084 | All three copies of a broker's identity were damaged, and it refused to start | The refusal is correct; the simulated operator does not empty that disk |
-| 910003305, 910006037, 910020039, 910020871, 910028110, 910040995, 910041444, 910042733, 910060031, 910063116, 910067611, 910085209 | No progress. Most timelines show lost logs after a recovery, or a leader without the only copy of a segment | Not diagnosed individually |
-| 910046288, 910054778, 910055258, 910062570, 910080742 | Refused batches; the first four beside damaged segments | Not diagnosed |
+| 910020039, 910020871, 910028110, 910040995, 910060031, 910063116 | Two or three logs flagged as lost after a recovery, by the controller's reports | [Open](bug-two-lost-logs-after-recovery.md) |
+| 910003305, 910006037, 910067611 | Controllers with restore markers waited for an emptied broker | [Open](bug-restore-marker-delays-activation.md) |
+| 910085209 | As 900001031: the followers restarted at feature version 1, and flag their intact logs | Open; one forced election keeps every committed record |
+| 910098775 | A reassignment never completed | [Fixed](bug-reassignment-stalls-after-deferred-removal.md); it passes with that fix |
+| 910054778, 910080742, 910091517 | The refusing comparison had no digest of a batch whose damage was logged | [Open](bug-conflict-after-segment-drop.md) |
+| 910046288, 910055258, 910062570 | The refusing comparison used the timestamp bound of a whole damaged segment | [Open](bug-conflict-after-segment-drop.md) |
 | The others from 900,000,000 | Refused batches, and two starts without an identity file | See [dropped segments](bug-conflict-after-segment-drop.md) and the [storage leads](leads-storage.md) |
+
+No failed seed from 910,000,000 reported a loss, a duplicate or a wrong answer. A run ends at its first failure, so each stall and refusal was also continued with
+instrumented classes: a stall after its workaround, and a refusal with the check for needless refusals disabled. All then passed the remaining checks, which read every
+replica in full. The three seeds with a damaged identity were not continued.

@@ -256,7 +256,8 @@ final class InSyncSet {
                 && proposalVersion == NO_PROPOSAL
                 && !(members.size() == state.isr().size() && members.containsAll(state.isr()))) {
             // Followers that are lost together time out at different ticks, and the next leader needs them all.
-            if (state.isr().containsAll(members) && isCutOff(nowMs, context.settings().stallTimeoutMs() / 2)) {
+            if (state.isr().containsAll(members)
+                    && isCutOff(nowMs, context.settings().stallTimeoutMs() / 2)) {
                 removalDeferred = true;
                 return;
             }

@@ -29,6 +29,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios of R14 on a whole cluster. */
@@ -176,24 +178,55 @@ final class DamageTest {
 
     private void forceLeaderWithDamagedExpiredBatch(long killDelayMs) {
         scenario = new ClusterScenario(5, List.of(REPLICA_IDS));
-        scenario.getNode(B).pause();
-        IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
-        scenario.runForMs(50);
-        scenario.getNode(B).resume();
-        scenario.waitUntil(() -> scenario.getHighWatermark(A) == 4);
-        scenario.getNode(A).kill();
-        scenario.awaitLeader(2, B);
-        scenario.commitRecords(B, 4);
-        setRetention("1000");
-        scenario.waitUntil(() -> scenario.getLog(C).getLogStartOffset() == 8);
-        scenario.runForMs(killDelayMs);
-        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
-        checkpointAndRestart(List.of(A));
+        expireRecordsWithoutFirstBroker(killDelayMs);
         flipBit(A, Scenario.PARTITION_ID, 2);
 
         scenario.forceElection(3, A);
         scenario.startBrokers(B, C);
         scenario.runForMs(15_000);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restartedForcedLeaderRecoversFromLosingItsCopyOfDeletedRecords() {
+        boolean isHealthy = Scenario.runSetUp(() -> {
+            damageOnlyCopyOfRestartedForcedLeader(0);
+            return scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS);
+        });
+        assertThat(isHealthy).isTrue();
+    }
+
+    @ParameterizedTest(name = "damagedOffset={0}")
+    @ValueSource(longs = {0, 5})
+    void forcedFollowerReplacesLeaderThatLostItsCopyOfDeletedRecords(long damagedOffset) throws IOException {
+        damageOnlyCopyOfRestartedForcedLeader(damagedOffset);
+
+        scenario.forceElection(5, B, A);
+        scenario.recoverBrokers(A);
+
+        scenario.commitRecords(scenario.getLeaderId(), 1);
+        assertThat(scenario.listQuarantinedRanges(A)).contains("[6,7)");
+    }
+
+    /** B and C have deleted every record of A, and empty their logs to follow it. That also removes the evidence of the deletion. */
+    private void damageOnlyCopyOfRestartedForcedLeader(long damagedOffset) {
+        scenario = new ClusterScenario(5, List.of(REPLICA_IDS));
+        commitBatches(3);
+        expireRecordsWithoutFirstBroker(800);
+        scenario.forceElection(3, A);
+        assertThat(scenario.getHighWatermark(A)).isBetween(1L, 5L);
+        for (int brokerId : List.of(B, C)) {
+            scenario.startBrokers(brokerId);
+            scenario.waitUntil(() -> scenario.getLog(brokerId).getLogEndOffset() == 0);
+            scenario.partitionNode(A, List.of(brokerId));
+        }
+        scenario.runForMs(100);
+        checkpointAndRestart(List.of(A));
+        flipBit(A, Scenario.PARTITION_ID, damagedOffset);
+        List.of(B, C).forEach(brokerId -> scenario.simulation.getNetwork().resetConnections(A, brokerId));
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.awaitLeader(4, A);
+        scenario.runForMs(10_000);
     }
 
     @Test
@@ -294,6 +327,24 @@ final class DamageTest {
         for (int brokerId : REPLICA_IDS) {
             assertThat(scenario.readBatches(brokerId)).hasSize(batchCount).isEqualTo(scenario.readBatches(D));
         }
+    }
+
+    /** Leaves only A running, with records that B and C have deleted. */
+    private void expireRecordsWithoutFirstBroker(long killDelayMs) {
+        long startOffset = scenario.getHighWatermark(A);
+        scenario.getNode(B).pause();
+        IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
+        scenario.runForMs(50);
+        scenario.getNode(B).resume();
+        scenario.waitUntil(() -> scenario.getHighWatermark(A) == startOffset + 4);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 4);
+        setRetention("1000");
+        scenario.waitUntil(() -> scenario.getLog(C).getLogStartOffset() == startOffset + 8);
+        scenario.runForMs(killDelayMs);
+        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        checkpointAndRestart(List.of(A));
     }
 
     private void loseOnlyCopyAboveHighWatermark() {

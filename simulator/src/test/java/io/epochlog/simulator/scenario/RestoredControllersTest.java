@@ -139,6 +139,46 @@ final class RestoredControllersTest {
         assertElectionWithoutFirstBroker();
     }
 
+    /** Both copies have already passed the leadership on, which each repeats only after 30 s. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void controllerOnItsOriginalFilesBecomesActiveSoonAfterAFailedTransfer() {
+        int activeControllerId = Scenario.runSetUp(() -> {
+            commitRecordsAndCutPower();
+            List.of(100, 101).forEach(this::replaceFilesWithCopies);
+            startNodes(List.of(B, C, 100, 101, 102));
+            scenario.waitUntil(
+                    () -> String.valueOf(scenario.cluster.findInactiveReason()).contains("are copies"));
+            killNodes(List.of(102));
+            scenario.runForMs(3_000);
+            startNodes(List.of(102));
+            int controllerId = waitForActivation();
+            scenario.simulation.runUntil(() -> scenario.cluster.findActiveControllerId() == 102, 30_000);
+            return controllerId;
+        });
+        assertThat(activeControllerId).isEqualTo(102);
+    }
+
+    /** The first activation is committed, but no controller has cleared the restore marker of its new directory yet. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void powerLossAtTheFirstActivationNeedsNoSecondRecovery() {
+        boolean isActive = Scenario.runSetUp(() -> {
+            cutPowerAtFirstActivationAfterRecovery();
+            return waitForActivation() >= 0;
+        });
+        assertThat(isActive).isTrue();
+    }
+
+    @Test
+    void secondRecoveryEndsTheWaitForAnEmptiedBroker() {
+        cutPowerAtFirstActivationAfterRecovery();
+        assertInactive("brokers [0] may have newer metadata");
+
+        recoverMetadata();
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
     @Test
     void copiesThatAllBrokersConfirmedNeedOnlyAMajorityAfterTheNextPowerLoss() {
         killNodes(CONTROLLER_IDS);
@@ -271,6 +311,18 @@ final class RestoredControllersTest {
         scenario.cluster
                 .listNodeIds()
                 .forEach(nodeId -> scenario.getNode(nodeId).losePower());
+    }
+
+    private void cutPowerAtFirstActivationAfterRecovery() {
+        commitRecordsAndCutPower();
+        scenario.cluster.restoreControllers(Map.of());
+        scenario.getNode(A).getDisk().wipe();
+        startNodes(List.of(A, B, C));
+        scenario.runForMs(100);
+        recoverMetadata();
+        scenario.waitUntil(() -> scenario.getImage().getHistory().getActivationId() != 0);
+        CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).losePower());
+        startNodes(CONTROLLER_IDS);
     }
 
     private void replaceFilesWithCopies(int nodeId) {
