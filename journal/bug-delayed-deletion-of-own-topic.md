@@ -9,10 +9,14 @@ request then arrived, and deleted the new topic. This was run on real processes.
 KafkaJS stays connected after a timeout.
 
 **Fix.** A deletion overrides nothing, as in 0.3.0, unless it can be aiokafka's: version 3, no software name, and not the default `client.id` of sarama or
-kafka-python. The other clients send their topic changes to one broker, and KafkaJS repeats a refused deletion. A first attempt relied on the retry of
-kafka-python 2.3 too, which raises `NodeNotReadyError`. Its deletion therefore also overrides if the connection was idle for less than the request's timeout.
+kafka-python. The other clients send their topic changes to one broker, and KafkaJS repeats a refused deletion. kafka-python 2.3 fails in its own retry, and raises
+`NodeNotReadyError`; a second call succeeds.
 
-**Test.** `DelayedAdminRequestTest.delayedDeletionKeepsTopicThatTheSameClientRecreated`, `aiokafkaDeletesItsRecreatedTopicOverAnOlderConnection`.
+**Failed attempt.** To avoid that error, 0.3.2 let kafka-python override if its connection was idle for less than the request's timeout. An independent
+tester (a model) lost a recreated topic that way, after a connection reset and with `timeout_ms` above `request_timeout_ms`. 0.3.3 removes the exception.
+
+**Test.** `DelayedAdminRequestTest.delayedDeletionKeepsTopicThatTheSameClientRecreated`, `aiokafkaDeletesItsRecreatedTopicOverAnOlderConnection`,
+`deletionWithinItsTimeoutKeepsTopicThatKafkaPythonRecreated`.
 
 **Cost.** One `NOT_CONTROLLER` for deleting a topic that another connection created since this one was opened.
 

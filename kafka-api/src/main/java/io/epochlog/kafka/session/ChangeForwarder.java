@@ -23,7 +23,6 @@ public final class ChangeForwarder {
     private final Exchange exchange;
     private final Session session;
     private final BrokerContext context;
-    private final int clientTimeoutMs;
     private long deadlineMs;
     private final List<Change> unsentChanges = new ArrayList<>();
     private long checkedImageIndex;
@@ -34,7 +33,6 @@ public final class ChangeForwarder {
     /** A {@code clientTimeoutMs} that is not positive selects the default. */
     public ChangeForwarder(Exchange exchange, int clientTimeoutMs) {
         this.exchange = exchange;
-        this.clientTimeoutMs = clientTimeoutMs;
         session = exchange.getSession();
         context = session.getContext();
         deadlineMs = context.getLoop().getMonotonicMs() + context.selectControllerTimeoutMs(clientTimeoutMs);
@@ -78,8 +76,7 @@ public final class ChangeForwarder {
                         .allMatch(request -> request instanceof ControllerRequest.AlterTopicSettings
                                 || request instanceof ControllerRequest.AlterAcls
                                 || request instanceof ControllerRequest.CreateTopic
-                                || (request instanceof ControllerRequest.DeleteTopic
-                                        && (mayBeAiokafkaDeletion() || isAwaitedByKafkaPython()))
+                                || (request instanceof ControllerRequest.DeleteTopic && mayBeAiokafkaDeletion())
                                 || request instanceof ControllerRequest.AddPartitions);
     }
 
@@ -89,11 +86,6 @@ public final class ChangeForwarder {
      */
     private boolean mayBeAiokafkaDeletion() {
         return !session.isLibraryIdentified() && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
-    }
-
-    /** kafka-python sends a request only after the previous response, so this one cannot have timed out yet. */
-    private boolean isAwaitedByKafkaPython() {
-        return session.isKafkaPython() && exchange.getStartMs() - session.getLastAnsweredRequestMs() < clientTimeoutMs;
     }
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */

@@ -63,6 +63,8 @@ public final class Session implements ClientSession {
     private final RetryTimestamps retryTimestamps = new RetryTimestamps();
     private long unansweredBytes;
     private long unsentBytes;
+
+    /** When the last answered request started, or when the connection was accepted. */
     private long lastAnsweredRequestMs;
 
     /** The start of the last answered request that followed an idle period. */
@@ -192,11 +194,6 @@ public final class Session implements ClientSession {
 
     long getUnansweredBytes() {
         return unansweredBytes;
-    }
-
-    /** Returns when the last answered request started, or when the connection was accepted. */
-    long getLastAnsweredRequestMs() {
-        return lastAnsweredRequestMs;
     }
 
     /** Returns whether {@code exchange} ended an idle period, or may have been delayed together with the request that did. */

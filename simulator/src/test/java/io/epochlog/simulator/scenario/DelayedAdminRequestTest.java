@@ -167,10 +167,11 @@ final class DelayedAdminRequestTest {
                 .isTrue();
     }
 
+    /** A client whose connection is reset abandons the request before its timeout. */
     @Test
-    void kafkaPythonDeletesItsRecreatedTopicIfTheRequestCannotHaveTimedOut() {
+    void deletionWithinItsTimeoutKeepsTopicThatKafkaPythonRecreated() {
         assertThat(deleteRecreatedTopicOverOlderConnection("kafka-python-2.3.0", null, 3, 30_000))
-                .isTrue();
+                .isFalse();
     }
 
     /** The brokers receive the same as in {@link #aiokafkaDeletesItsRecreatedTopicOverAnOlderConnection}. */
