@@ -78,6 +78,13 @@ final class ActiveGroups {
         return result;
     }
 
+    /** Must precede the removal of the deleted topics' offsets. */
+    void recordDeletedOffsets(TopicCatalog.Delta delta) {
+        machines.forEach((groupId, machine) -> shard.getOffsets().listTopics(groupId).stream()
+                .filter(topic -> delta.deletedTopicIds().contains(topic.getTopicId()))
+                .forEach(machine.getDeletedOffsets()::recordDeletion));
+    }
+
     void handleTopicChanges(TopicCatalog.Delta delta) {
         List.copyOf(machines.values())
                 .forEach(machine -> runBackgroundTask(machine, () -> machine.handleTopicChanges(delta)));

@@ -46,6 +46,7 @@ final class GroupMachine {
     private final GenerationTopicIds generationTopicIds = new GenerationTopicIds(this);
     private final RetainedPartitions retainedPartitions = new RetainedPartitions();
     private final MigratingPositions migratingPositions = new MigratingPositions(this);
+    private final DeletedOffsets deletedOffsets = new DeletedOffsets();
     private final SilentMembers silentMembers;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
@@ -257,6 +258,10 @@ final class GroupMachine {
         return migratingPositions;
     }
 
+    DeletedOffsets getDeletedOffsets() {
+        return deletedOffsets;
+    }
+
     SilentMembers getSilentMembers() {
         return silentMembers;
     }
@@ -305,6 +310,7 @@ final class GroupMachine {
                         0)
                 + regexes.getHeapBytes()
                 + retainedPartitions.getHeapBytes()
+                + deletedOffsets.getHeapBytes()
                 + migratingPositions.getHeapBytes()
                 + (findGroup() instanceof ConsumerGroup group
                         ? (long) SUBSCRIBED_TOPIC_BYTES

@@ -33,10 +33,15 @@ record RecreatedTopicGuard(
         if (member != null
                 && findPredecessorId(machine.getTopics(), member, commit.topicName())
                         .isPresent()) {
+            boolean mayHaveSkipped = commit.offsets().stream()
+                    .anyMatch(entry -> entry.leaderEpoch() >= 0 && followsOffsetWithoutEpoch(commit, entry));
             refuseUnprovenPositions(
                     commit,
                     _ -> true,
                     member.useClassicProtocol() ? Errors.REBALANCE_IN_PROGRESS : Errors.OFFSET_OUT_OF_RANGE);
+            if (mayHaveSkipped) {
+                addStartOffsets(commit);
+            }
         } else if (member != null) {
             checkMigratingCommit(commit);
         } else if (machine.findGroup() instanceof ClassicGroup group && group.hasMember(memberId)) {
@@ -112,6 +117,7 @@ record RecreatedTopicGuard(
         Set<Integer> refusedIndexes = candidates.stream()
                 .filter(entry -> entry.offset() > 0)
                 .filter(entry -> !hasFirstEpoch
+                        || followsOffsetWithoutEpoch(commit, entry)
                         || (entry.leaderEpoch() < 0
                                 && stored.getOrDefault(entry.partitionIndex(), entry)
                                                 .leaderEpoch()
@@ -124,6 +130,10 @@ record RecreatedTopicGuard(
                 .filter(partition -> refusedIndexes.contains(partition.partitionIndex()))
                 .forEach(partition -> partition.setErrorCode(error.code()));
         return commit.offsets().removeIf(entry -> refusedIndexes.contains(entry.partitionIndex()));
+    }
+
+    private boolean followsOffsetWithoutEpoch(OffsetChange commit, CommittedOffset entry) {
+        return machine.getDeletedOffsets().lacksEpoch(commit.topicName(), entry.partitionIndex());
     }
 
     /**

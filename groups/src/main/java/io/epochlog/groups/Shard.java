@@ -117,6 +117,7 @@ final class Shard {
     /** The offsets of a deleted topic need no tombstones: every load drops them too, and compaction does not copy them. */
     void handleTopicChanges(TopicCatalog.Delta delta) {
         if (!delta.deletedTopicIds().isEmpty()) {
+            activeGroups.recordDeletedOffsets(delta);
             offsets.removeTopics(delta.deletedTopicIds()::contains);
         }
         activeGroups.handleTopicChanges(delta);

@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.KnownGroupIssuesTest.PromiseViolation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.TopicConfig;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits of members whose assignment precedes the recreation of their topic. */
 class RecreatedTopicTest {
@@ -261,6 +263,69 @@ class RecreatedTopicTest {
         joinCooperatively(0);
 
         assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    /** The client cannot validate offset 100, so it reads the new topic from there, and takes the epoch of those records. */
+    @ParameterizedTest
+    @CsvSource({"range, REBALANCE_IN_PROGRESS", "cooperative-sticky, ILLEGAL_GENERATION"})
+    void refusesNewEpochAfterOffsetWithoutEpochInDeletedTopic(String assignorName, Errors expectedError) {
+        assertThat(client.commitOffsetWithEpoch(100, NO_EPOCH)).isEqualTo(Errors.NONE);
+        joinWithAssignor(assignorName);
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(expectedError);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+
+        joinWithAssignor(assignorName);
+        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesNewEpochOfKip848MemberAfterOffsetWithoutEpochInDeletedTopic() {
+        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
+                .memberEpoch();
+        assertThat(commitOffset("first", memberEpoch, 100, NO_EPOCH)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitOffset("first", memberEpoch, 200, FIRST_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0", "0, -1"})
+    void acceptsNewEpochAfterOffsetThatCannotSkipRecords(long offset, int leaderEpoch) {
+        joinWithAssignor("range");
+        assertThat(commitAsMember(offset, leaderEpoch)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    /** The member has started at the deleted topic's end, offset 100, without a commit. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void refusesNewEpochAfterUncommittedPositionWithoutEpoch() {
+        joinWithAssignor("range");
+        recreateTopic(FIRST_EPOCH);
+
+        assertNewEpochIsRefused();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void refusesNewEpochAfterOffsetWithoutEpochAndCoordinatorRestart() {
+        joinWithAssignor("range");
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH);
+        fixture.restartBroker();
+
+        assertNewEpochIsRefused();
+    }
+
+    private void assertNewEpochIsRefused() {
+        if (commitAsMember(200, FIRST_EPOCH) == Errors.NONE) {
+            throw new PromiseViolation("offset=200 was committed, although the records below offset=100 are unread");
+        }
     }
 
     private void assertRefusalUntilPartitionIsReleased() {
