@@ -13,6 +13,9 @@ the migration back refused a valid position.
 migrations carry the lists over. Every assignor except `range`, `roundrobin` and `sticky` counts as cooperative for the partitions
 that its members report as owned.
 
+**Kafka Streams.** An independent tester (a model) showed that 3.9.1, whose assignor is `stream`, skipped 100 of 210 records in the
+same way. If it committed before the rebalance, REBALANCE_IN_PROGRESS shut it down, so it now gets ILLEGAL_GENERATION.
+
 **Test.** `RecreatedTopicTest`.
 
 **Cost.** A tagged field in the member's record. The metadata keeps no deleted names, so a migration to the classic protocol that

@@ -27,6 +27,10 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
  */
 record RecreatedTopicGuard(
         GroupMachine machine, OffsetStore offsets, String memberId, OffsetCommitResponseData response) {
+    /** Kafka Streams uses {@code stream}. */
+    private static final Set<String> COOPERATIVE_ASSIGNOR_NAMES =
+            Set.of(CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME, "stream");
+
     /** Corrects {@code commit}, whose member has been validated, and its part of the response. */
     void checkCommit(OffsetChange commit) {
         ConsumerGroupMember member = machine.findConsumerMember(memberId);
@@ -80,7 +84,7 @@ record RecreatedTopicGuard(
 
     /** A cooperative member keeps its positions through a rebalance, unless it loses its generation. */
     private static Errors selectError(ClassicGroup group) {
-        return group.protocolName().orElse("").equals(CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME)
+        return COOPERATIVE_ASSIGNOR_NAMES.contains(group.protocolName().orElse(""))
                 ? Errors.ILLEGAL_GENERATION
                 : Errors.REBALANCE_IN_PROGRESS;
     }

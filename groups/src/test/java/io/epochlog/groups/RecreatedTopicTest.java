@@ -180,6 +180,15 @@ class RecreatedTopicTest {
         assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
     }
 
+    /** Kafka Streams shuts down if its commit gets REBALANCE_IN_PROGRESS. */
+    @Test
+    void endsGenerationOfStreamsMember() {
+        joinWithAssignor("stream");
+        recreateTopic(FIRST_EPOCH);
+
+        assertRefusalUntilPartitionIsReleased();
+    }
+
     @Test
     void refusesPositionThatMemberRetainsWithCustomAssignor() {
         joinWithAssignor("custom");
