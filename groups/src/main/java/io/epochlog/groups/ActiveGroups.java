@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.TopicOffsets;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,11 +79,13 @@ final class ActiveGroups {
         return result;
     }
 
-    /** Must precede the removal of the deleted topics' offsets. */
-    void recordDeletedOffsets(TopicCatalog.Delta delta) {
-        machines.forEach((groupId, machine) -> shard.getOffsets().listTopics(groupId).stream()
-                .filter(topic -> delta.deletedTopicIds().contains(topic.getTopicId()))
-                .forEach(machine.getDeletedOffsets()::recordDeletion));
+    void recordDeletedOffsets(List<TopicOffsets> deletedTopics) {
+        for (TopicOffsets topic : deletedTopics) {
+            GroupMachine machine = machines.get(topic.getGroupId());
+            if (machine != null) {
+                machine.getDeletedOffsets().recordDeletion(topic);
+            }
+        }
     }
 
     void handleTopicChanges(TopicCatalog.Delta delta) {

@@ -7,8 +7,8 @@ import java.util.SequencedMap;
 
 /**
  * The partitions in which a group's offset was above 0 and had no leader epoch when their topic was deleted. A member cannot
- * validate that position, so it continues there in a recreated topic, and then commits an epoch of that topic. Not logged.
- * Confined to the group thread.
+ * validate that position, so it continues there in a recreated topic, and then commits an epoch of that topic. A load
+ * finds such offsets until a compaction drops them. Confined to the group thread.
  */
 final class DeletedOffsets {
     private static final int MAX_TOPIC_COUNT = 1_000;

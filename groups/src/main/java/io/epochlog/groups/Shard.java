@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetStore;
+import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Timer;
 import java.util.ArrayList;
@@ -74,9 +75,11 @@ final class Shard {
     /** Starts a new session timeout for every member. */
     void start() {
         // Deletion evidence: the removal of the topic ID. A topic that this image merely lacks may be newer than it.
+        List<TopicOffsets> deletedTopics = offsets.copyTopics(getTopics()::isTopicDeleted);
         offsets.removeTopics(getTopics()::isTopicDeleted);
         offsets.removeEmptyGroups();
         activeGroups.startGroups();
+        activeGroups.recordDeletedOffsets(deletedTopics);
         scheduleExpiry();
         thread.addShard(this);
         thread.getUnloadedGroups().removePartition(partitionIndex);
@@ -117,7 +120,7 @@ final class Shard {
     /** The offsets of a deleted topic need no tombstones: every load drops them too, and compaction does not copy them. */
     void handleTopicChanges(TopicCatalog.Delta delta) {
         if (!delta.deletedTopicIds().isEmpty()) {
-            activeGroups.recordDeletedOffsets(delta);
+            activeGroups.recordDeletedOffsets(offsets.copyTopics(delta.deletedTopicIds()::contains));
             offsets.removeTopics(delta.deletedTopicIds()::contains);
         }
         activeGroups.handleTopicChanges(delta);

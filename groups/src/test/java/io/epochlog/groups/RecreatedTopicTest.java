@@ -321,7 +321,6 @@ class RecreatedTopicTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void refusesNewEpochAfterOffsetWithoutEpochAndCoordinatorRestart() {
         joinWithAssignor("range");
         assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
