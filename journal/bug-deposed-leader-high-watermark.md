@@ -18,7 +18,12 @@ Two more cases followed. A successor now keeps a live member in its ISR for 800 
 leader that is cut off as a reassignment removes it. Under a broker timeout below 1 s, the controller backdates its confirmations.
 `ConsumerHazardsTest` has both.
 
-Still open: the controller fails a running leader at once, because its peer port refuses connections or it announced its stop, while
-that leader's links to its followers are silent. `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` is expected to fail.
+The controller also failed a running leader at once if its peer port refused connections, or if it announced its stop. It now waits until 800 ms
+after the last heartbeat unless it has seen the process's FIN (`leaderWhoseFirewallRejectsTheControllersReportsNoEndOfTheLog`). A draining leader
+confirms every Fetch (`leaderThatIsCutOffAsItAnnouncesItsStopReportsNoEndOfTheLog`). That costs up to 800 ms where the active controller missed the
+FIN, and one round trip for each Fetch during a drain.
+
+Still open: that attempt fails for a TCP proxy that stops, which sends the same FIN as an exit. `leaderWhosePeerProxyStopsReportsNoEndOfTheLog` and its
+scripted form `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` are expected to fail.
 Two exact fixes were rejected by reading, and not built. Waiting 800 ms for every failed leader doubles the stall of each kill.
 Confirming every Fetch adds a round trip to all reads, and 200 ms while any follower is slow.

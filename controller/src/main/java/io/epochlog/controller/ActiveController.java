@@ -80,7 +80,11 @@ final class ActiveController {
         this.committedState = committedState;
         queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
         detector = new FailureDetector(
-                runtime, settings.failureDetection(), committedState, queue.createTrigger(this::updateLiveness));
+                runtime,
+                settings.failureDetection(),
+                committedState,
+                exitMonitor,
+                queue.createTrigger(this::updateLiveness));
         LeaderElections elections = new LeaderElections(
                 metrics,
                 brokerId -> detector.isSuspect(brokerId) || detector.hasJustHandedOver(brokerId),

@@ -49,7 +49,8 @@ public final class ControllerWarmUp {
     ControllerWarmUp(NodeRuntime runtime) {
         ControllerSettings settings = ControllerSettings.DEFAULTS;
         ControllerMetrics metrics = new ControllerMetrics(new DiscardedMetrics());
-        detector = new FailureDetector(runtime, settings.failureDetection(), () -> state, () -> {});
+        detector = new FailureDetector(
+                runtime, settings.failureDetection(), () -> state, new ProcessExitMonitor(runtime), () -> {});
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
         Reassignments reassignments = new Reassignments(metrics, elections);
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
@@ -75,7 +76,7 @@ public final class ControllerWarmUp {
         for (int index = 0; index < FAILOVER_COUNT; index++) {
             int brokerId = index % BROKER_COUNT;
             commitEntry(batch -> {
-                detector.recordEnded(batch.getBroker(brokerId));
+                detector.recordStopping(batch.getBroker(brokerId).identity());
                 membership.updateLiveness(batch, Integer.MAX_VALUE);
             });
             settlePartitions();

@@ -6,6 +6,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.NodeRuntime;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ final class FailureDetector {
     private final NodeRuntime runtime;
     private final ControllerSettings.FailureDetection settings;
     private final Supplier<ControllerState> committedState;
+    private final ProcessExitMonitor exitMonitor;
     private final Runnable onChange;
     private final Map<Integer, Health> healthByBroker = new HashMap<>();
     private long lastTickMs;
@@ -39,10 +41,12 @@ final class FailureDetector {
             NodeRuntime runtime,
             ControllerSettings.FailureDetection settings,
             Supplier<ControllerState> committedState,
+            ProcessExitMonitor exitMonitor,
             Runnable onChange) {
         this.runtime = runtime;
         this.settings = settings;
         this.committedState = committedState;
+        this.exitMonitor = exitMonitor;
         this.onChange = onChange;
         lastTickMs = runtime.loop().getMonotonicMs();
         graceEndMs = settings.graceMs();
@@ -168,7 +172,7 @@ final class FailureDetector {
         long graceMs = observedMs < graceEndMs ? settings.graceMs() : 0;
         if (health.stopping) {
             return "it is stopping";
-        } else if (health.ended) {
+        } else if (health.ended && !mayAnswerAsLeader(broker, health)) {
             return "its process has ended";
         } else if (observedMs - health.lastHeardMs > settings.sessionTimeoutMs() + graceMs) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
@@ -182,6 +186,25 @@ final class FailureDetector {
     boolean hasEnded(BrokerState broker) {
         Health health = findHealth(broker);
         return health != null && health.ended;
+    }
+
+    /** Returns whether the process has also closed a connection with a FIN, which no firewall sends. */
+    private boolean hasExited(BrokerState broker) {
+        int brokerId = broker.identity().brokerId();
+        return hasEnded(broker)
+                && exitMonitor.hasObservedExit(
+                        brokerId,
+                        committedState
+                                .get()
+                                .getEvidence(brokerId)
+                                .registration()
+                                .processId());
+    }
+
+    /** R10: a running broker answers Fetch by its last confirmation, even if a firewall refuses the controller's connections. */
+    private boolean mayAnswerAsLeader(BrokerState broker, Health health) {
+        return observedMs - health.lastHeardMs <= ControllerChannel.RECENT_CONFIRMATION_MS + settings.tickIntervalMs()
+                && !hasExited(broker);
     }
 
     boolean isStopping(BrokerState broker) {

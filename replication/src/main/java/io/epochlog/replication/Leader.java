@@ -128,7 +128,8 @@ final class Leader implements Role, PartitionLeader {
     public boolean isRecentlyConfirmed() {
         return context.getLoop().getMonotonicMs() - context.controller().getLastConfirmationMs()
                         < ControllerChannel.RECENT_CONFIRMATION_MS
-                && isr.areMembersConnected();
+                && isr.areMembersConnected()
+                && !context.isDraining();
     }
 
     @Override

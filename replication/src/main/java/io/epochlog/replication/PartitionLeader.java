@@ -37,7 +37,7 @@ public interface PartitionLeader {
     /** Returns whether the high watermark is at least that of every earlier leader. Only then may a client see it. */
     boolean isHighWatermarkCurrent();
 
-    /** Returns false if a member has disconnected, or the controller has been silent for long enough to have elected a successor. */
+    /** Returns false if a member has disconnected, this broker is draining, or the controller has been silent for long enough to have elected a successor. */
     boolean isRecentlyConfirmed();
 
     /** Returns whether a batch that is appended now would commit without a change of the ISR. */

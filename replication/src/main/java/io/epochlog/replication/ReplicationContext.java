@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
@@ -39,5 +40,11 @@ record ReplicationContext(
     /** R11: returns the time against which record timestamps are validated. */
     long getAppendTimeMs() {
         return medianClock.getAppendTimeMs();
+    }
+
+    /** A stopping broker drains first, and the controller then fails it without any delay. */
+    boolean isDraining() {
+        BrokerState broker = controller.getImage().findBroker(identity.brokerId());
+        return broker != null && broker.draining();
     }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,38 @@ final class ConsumerHazardsTest {
     }
 
     @Test
+    void leaderWhoseFirewallRejectsTheControllersReportsNoEndOfTheLog() {
+        ClusterScenario scenario = new ClusterScenario();
+
+        assertThat(fetchAfterRefusingControllers(scenario, scenario.simulation.getNetwork()::resetConnections))
+                .isIn("NOT_LEADER_OR_FOLLOWER", KafkaTestClient.DISCONNECTED);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void leaderWhosePeerProxyStopsReportsNoEndOfTheLog() {
+        ClusterScenario scenario = new ClusterScenario();
+
+        assertThat(Scenario.runSetUp(() ->
+                        fetchAfterRefusingControllers(scenario, scenario.simulation.getNetwork()::closeConnections)))
+                .isNotEqualTo("offsets=[]");
+    }
+
+    @Test
+    void leaderThatIsCutOffAsItAnnouncesItsStopReportsNoEndOfTheLog() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 10);
+        // No leadership moves to a draining broker.
+        List.of(B, C, A)
+                .forEach(brokerId -> scenario.callController(A, new ControllerRequest.SetDraining(brokerId, true)));
+        var stop = new ControllerRequest.StopBroker(
+                Objects.requireNonNull(scenario.getState().leader()));
+        scenario.getBroker(B).node().getController().sendRequest(stop, 1_000, _ -> {});
+
+        assertReplacedLeaderRefusesFetch(scenario);
+    }
+
+    @Test
     void readsContinueWithoutControllersOverSlowLinks() {
         ClusterScenario scenario = new ClusterScenario();
         scenario.commitRecords(A, 1);
@@ -222,6 +255,19 @@ final class ConsumerHazardsTest {
         scenario.commitRecords(B, 1);
         assertThat(scenario.connectClient(A).fetchRecords(10, -1))
                 .isIn("NOT_LEADER_OR_FOLLOWER", KafkaTestClient.DISCONNECTED);
+    }
+
+    private static String fetchAfterRefusingControllers(
+            ClusterScenario scenario, BiConsumer<Integer, Integer> disconnectNodes) {
+        scenario.commitRecords(A, 10);
+        scenario.partitionNode(A, List.of(B, C));
+        for (int controllerId : SimulatedCluster.CONTROLLER_IDS) {
+            scenario.simulation.getNetwork().refuseConnections(A, controllerId);
+            disconnectNodes.accept(A, controllerId);
+        }
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 1);
+        return scenario.connectClient(A).fetchRecords(10, -1);
     }
 
     private static ScriptedScenario startUncommittedEpoch(long highWatermark) {
