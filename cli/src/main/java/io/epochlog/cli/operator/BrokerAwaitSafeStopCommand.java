@@ -95,9 +95,8 @@ final class BrokerAwaitSafeStopCommand implements Runnable {
             return Optional.of("no controller is active, so leadership cannot move");
         }
         List<String> problems = new ArrayList<>();
-        List<Topic> topics = cluster.fetchAllTopics();
-        WritablePartitions writable = new WritablePartitions(cluster, topics);
-        for (Topic topic : topics) {
+        WritablePartitions writable = new WritablePartitions(cluster, cluster.fetchAllTopics());
+        for (Topic topic : writable.getRemainingTopics()) {
             int requiredCount = topic.config().getMinInSyncReplicas();
             for (int index = 0; index < topic.partitions().size(); index++) {
                 PartitionState partition = topic.partitions().get(index);

@@ -1,5 +1,6 @@
 package io.epochlog.cli.operator;
 
+import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.cli.OutputOptions;
 import io.epochlog.cli.Table;
@@ -8,7 +9,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -89,9 +90,7 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Report report = ClusterView.queryCluster(
-                connection,
-                cluster -> verifyTopics(cluster, topicNames.isEmpty() ? cluster.getTopicNames() : topicNames));
+        Report report = ClusterView.queryCluster(connection, cluster -> verifyTopics(cluster, topicNames));
         output.print(report, report::formatText);
         return switch (report.status()) {
             case IDENTICAL -> 0;
@@ -100,29 +99,18 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
         };
     }
 
+    /** Verifies all topics if {@code names} is empty. */
     static Report verifyTopics(ClusterView cluster, List<String> names) {
+        Map<String, List<PartitionVerifier.Result>> resultsByTopic = new LinkedHashMap<>();
+        cluster.visitTopics(names, topic -> resultsByTopic.put(topic.name(), verifyPartitions(cluster, topic)));
         List<PartitionDifference> differences = new ArrayList<>();
         Map<String, Integer> skippedReplicas = new TreeMap<>();
         int partitionCount = 0;
         long recordCount = 0;
         long sizeBytes = 0;
-        for (String name : new LinkedHashSet<>(names)) {
-            Topic topic = cluster.fetchTopic(name);
-            var replicasByPartition = cluster.fetchReplicas(topic, ClusterView.selectPartitions(topic, null));
-            long maxOffset = replicasByPartition.values().stream()
-                    .flatMap(replicas -> replicas.values().stream())
-                    .mapToLong(ReplicaState::highWatermark)
-                    .reduce(0, Math::max);
-            IntFunction<OffsetGaps> gaps = cluster.fetchGaps(name, maxOffset);
-            for (var entry : replicasByPartition.entrySet()) {
-                int index = entry.getKey();
-                PartitionVerifier.Result result = new PartitionVerifier(
-                                cluster,
-                                new PartitionId(topic.id(), index),
-                                gaps.apply(index),
-                                topic.partitions().get(index),
-                                entry.getValue())
-                        .compareReplicas();
+        for (var entry : resultsByTopic.entrySet()) {
+            for (int index = 0; index < entry.getValue().size(); index++) {
+                PartitionVerifier.Result result = entry.getValue().get(index);
                 partitionCount++;
                 recordCount += result.comparedRecordCount();
                 sizeBytes += result.comparedBytes();
@@ -130,7 +118,11 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
                 PartitionVerifier.Difference difference = result.difference();
                 if (difference != null) {
                     differences.add(new PartitionDifference(
-                            name, index, difference.firstOffset(), difference.lastOffset(), difference.brokerGroups()));
+                            entry.getKey(),
+                            index,
+                            difference.firstOffset(),
+                            difference.lastOffset(),
+                            difference.brokerGroups()));
                 }
             }
         }
@@ -138,5 +130,29 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
                 ? Status.DIFFERENT
                 : skippedReplicas.isEmpty() ? Status.IDENTICAL : Status.INCOMPLETE;
         return new Report(status, partitionCount, recordCount, sizeBytes, differences, skippedReplicas);
+    }
+
+    /** Returns the results by partition index. Fails if the deletion of {@code topic} left them incomplete and without a difference. */
+    private static List<PartitionVerifier.Result> verifyPartitions(ClusterView cluster, Topic topic) {
+        var replicasByPartition = cluster.fetchReplicas(topic, ClusterView.selectPartitions(topic, null));
+        long maxOffset = replicasByPartition.values().stream()
+                .flatMap(replicas -> replicas.values().stream())
+                .mapToLong(ReplicaState::highWatermark)
+                .reduce(0, Math::max);
+        IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name(), maxOffset);
+        List<PartitionVerifier.Result> results = new ArrayList<>();
+        replicasByPartition.forEach((index, replicas) -> results.add(new PartitionVerifier(
+                        cluster,
+                        new PartitionId(topic.id(), index),
+                        gaps.apply(index),
+                        topic.partitions().get(index),
+                        replicas)
+                .compareReplicas()));
+        if (results.stream().allMatch(result -> result.difference() == null)
+                && results.stream().anyMatch(result -> !result.skippedReplicas().isEmpty())
+                && cluster.isDeleted(topic)) {
+            throw new CommandException("topic=" + topic.name() + " was deleted during the verification");
+        }
+        return results;
     }
 }

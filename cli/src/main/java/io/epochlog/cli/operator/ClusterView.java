@@ -3,6 +3,7 @@ package io.epochlog.cli.operator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -108,6 +110,55 @@ final class ClusterView {
                 .topic();
     }
 
+    /** Returns null only if metadata that a controller confirmed lacks the topic. */
+    @Nullable
+    Topic findTopic(String name) {
+        OperatorResponse response = describeTopic(name);
+        // A failure has no error code.
+        return response.equals(new OperatorResponse.Failure(
+                        ApiError.reportUnknownTopic(name, true).message()))
+                ? null
+                : castResponse(response, OperatorResponse.TopicState.class).topic();
+    }
+
+    /** Returns whether metadata that a controller confirmed lacks the ID of {@code topic}. */
+    boolean isDeleted(Topic topic) {
+        // Stale metadata can hold an earlier topic of that name, so the lookup is repeated after a confirmation.
+        return !hasTopicId(topic)
+                && castResponse(sendToAnyBroker(new OperatorRequest.DescribeCluster()), OperatorResponse.Cluster.class)
+                        .imageCurrent()
+                && !hasTopicId(topic);
+    }
+
+    private boolean hasTopicId(Topic topic) {
+        Topic current = findTopic(topic.name());
+        return current != null && current.id().equals(topic.id());
+    }
+
+    /**
+     * Visits the topics in {@code names}, which must exist. If {@code names} is empty, it visits all topics, and ignores the
+     * {@link CommandException} of one that has been deleted.
+     */
+    void visitTopics(List<String> names, Consumer<Topic> visitor) {
+        if (!names.isEmpty()) {
+            new LinkedHashSet<>(names).forEach(name -> visitor.accept(fetchTopic(name)));
+            return;
+        }
+        for (String name : getTopicNames()) {
+            Topic topic = findTopic(name);
+            if (topic == null) {
+                continue;
+            }
+            try {
+                visitor.accept(topic);
+            } catch (CommandException e) {
+                if (!isDeleted(topic)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     private OperatorResponse describeTopic(String name) {
         return sendToAnyBroker(new OperatorRequest.DescribeTopic(name));
     }
@@ -143,9 +194,8 @@ final class ClusterView {
     /** Returns the current state of every topic that still exists, the internal one included. */
     List<Topic> fetchAllTopics() {
         return getTopicNames().stream()
-                .map(this::describeTopic)
-                .filter(OperatorResponse.TopicState.class::isInstance)
-                .map(response -> ((OperatorResponse.TopicState) response).topic())
+                .map(this::findTopic)
+                .filter(Objects::nonNull)
                 .toList();
     }
 
@@ -156,7 +206,7 @@ final class ClusterView {
                 .featureVersion();
     }
 
-    List<String> getTopicNames() {
+    private List<String> getTopicNames() {
         return cluster.topicNames();
     }
 

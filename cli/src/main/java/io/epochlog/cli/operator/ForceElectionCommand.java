@@ -68,9 +68,9 @@ final class ForceElectionCommand implements Runnable {
         }
         List<PartitionReport> reports = ClusterView.queryCluster(connection, cluster -> {
             List<PartitionReport> results = new ArrayList<>();
-            for (String name : topicName == null ? cluster.getTopicNames() : List.of(topicName)) {
-                results.addAll(electLeaders(cluster, cluster.fetchTopic(name)));
-            }
+            cluster.visitTopics(
+                    topicName == null ? List.of() : List.of(topicName),
+                    topic -> results.addAll(electLeaders(cluster, topic)));
             return results;
         });
         output.print(
@@ -110,6 +110,9 @@ final class ForceElectionCommand implements Runnable {
                 cluster.executeRequest(
                         new OperatorRequest.ForceElection(new PartitionId(topic.id(), index), candidateId));
             } catch (CommandException e) {
+                if (cluster.isDeleted(topic)) {
+                    throw e;
+                }
                 failures.add(topic.name() + "-" + index + ": " + e.getMessage());
             }
         }

@@ -34,8 +34,7 @@ final class HealthQuery {
 
     HealthReport fetchReport(Duration timeout) {
         ControllerHealth controllers = ControllerHealth.fetchHealth(view, timeout);
-        List<Topic> topics = view.fetchAllTopics();
-        WritablePartitions writable = new WritablePartitions(view, topics);
+        WritablePartitions writable = new WritablePartitions(view, view.fetchAllTopics());
         for (BrokerState broker : view.getBrokers()) {
             if (writable.isReachable(broker.identity())
                     && (controllers.activeId() != null || writable.hasAnswered(broker.identity()))) {
@@ -46,7 +45,7 @@ final class HealthQuery {
                 liveBrokers.stream()
                         .map(broker -> createNode(broker.brokerId()))
                         .toList(),
-                topics.stream()
+                writable.getRemainingTopics().stream()
                         .map(topic -> describeTopic(topic, controllers, writable))
                         .toList());
         liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));

@@ -98,9 +98,7 @@ final class QuarantineCatalog {
     }
 
     private void visitSelectedPartitions(Visitor visitor, SharedFileSplitter splitter) {
-        for (Topic topic : selection.topicName == null
-                ? cluster.fetchAllTopics()
-                : List.of(cluster.fetchTopic(selection.topicName))) {
+        cluster.visitTopics(selection.topicName == null ? List.of() : List.of(selection.topicName), topic -> {
             List<Integer> indexes = ClusterView.selectPartitions(topic, selection.partitionIndex).stream()
                     .filter(index -> topic.partitions().get(index).lastForcedEpoch() >= 0
                             || !listFiles(topic, index).isEmpty())
@@ -126,7 +124,7 @@ final class QuarantineCatalog {
                 }
                 filesByPartition.remove(new PartitionId(topic.id(), index));
             }
-        }
+        });
     }
 
     private void splitSharedFiles(SharedFileSplitter splitter) {

@@ -3,6 +3,7 @@ package io.epochlog.cli.operator;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.cli.Table;
 import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.Topic;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,28 +114,35 @@ record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long remainingB
         }
     }
 
-    private static List<Move> describeMoves(
+    static List<Move> describeMoves(
             ClusterView cluster, String topicName, Map<Integer, PartitionReassignment> reassignments) {
+        // Since the moves were listed, the topic can have been deleted, or recreated with fewer partitions.
+        Topic topic = cluster.findTopic(topicName);
+        if (topic == null) {
+            return List.of();
+        }
+        List<Integer> indexes = reassignments.keySet().stream()
+                .filter(index -> index < topic.partitions().size())
+                .toList();
         List<Move> moves = new ArrayList<>();
-        cluster.fetchReplicas(cluster.fetchTopic(topicName), List.copyOf(reassignments.keySet()))
-                .forEach((index, replicas) -> {
-                    PartitionReassignment reassignment = Objects.requireNonNull(reassignments.get(index));
-                    List<Integer> addedIds = reassignment.addingReplicas();
-                    long remainingBytes = 0;
-                    for (int brokerId : addedIds) {
-                        ReplicaState replica = replicas.get(brokerId);
-                        remainingBytes += findLargestSize(replicas) - (replica == null ? 0 : replica.sizeBytes());
-                    }
-                    moves.add(new Move(
-                            topicName,
-                            index,
-                            addedIds,
-                            reassignment.removingReplicas(),
-                            remainingBytes,
-                            addedIds.stream()
-                                    .filter(brokerId -> cluster.getFailure(brokerId) != null)
-                                    .toList()));
-                });
+        cluster.fetchReplicas(topic, indexes).forEach((index, replicas) -> {
+            PartitionReassignment reassignment = Objects.requireNonNull(reassignments.get(index));
+            List<Integer> addedIds = reassignment.addingReplicas();
+            long remainingBytes = 0;
+            for (int brokerId : addedIds) {
+                ReplicaState replica = replicas.get(brokerId);
+                remainingBytes += findLargestSize(replicas) - (replica == null ? 0 : replica.sizeBytes());
+            }
+            moves.add(new Move(
+                    topicName,
+                    index,
+                    addedIds,
+                    reassignment.removingReplicas(),
+                    remainingBytes,
+                    addedIds.stream()
+                            .filter(brokerId -> cluster.getFailure(brokerId) != null)
+                            .toList()));
+        });
         return moves;
     }
 }

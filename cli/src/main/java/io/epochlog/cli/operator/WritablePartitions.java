@@ -23,6 +23,7 @@ final class WritablePartitions {
     private final Set<BrokerIncarnation> reachableBrokers = new HashSet<>();
     private final Set<BrokerIncarnation> answeringBrokers = new HashSet<>();
     private final Set<PartitionId> writableIds = new HashSet<>();
+    private final List<Topic> remainingTopics;
 
     WritablePartitions(ClusterView view, List<Topic> topics) {
         Polling.pollUntil(
@@ -30,12 +31,17 @@ final class WritablePartitions {
                 POLL_INTERVAL,
                 () -> {
                     view.getBrokers().forEach(broker -> askBroker(view, broker));
-                    return topics.stream()
-                            .noneMatch(topic -> IntStream.range(
-                                            0, topic.partitions().size())
-                                    .anyMatch(index -> isRefusing(topic, index)));
+                    return topics.stream().noneMatch(this::hasRefusingPartition);
                 },
                 allWritable -> allWritable);
+        remainingTopics = topics.stream()
+                .filter(topic -> !hasRefusingPartition(topic) || !view.isDeleted(topic))
+                .toList();
+    }
+
+    /** Returns the topics without those that refuse writes because they were deleted during the check. */
+    List<Topic> getRemainingTopics() {
+        return remainingTopics;
     }
 
     /** Returns whether the broker is live and answers on its Kafka port. */
@@ -51,6 +57,10 @@ final class WritablePartitions {
     boolean isRefusing(Topic topic, int index) {
         return answeringBrokers.contains(topic.partitions().get(index).leader())
                 && !writableIds.contains(new PartitionId(topic.id(), index));
+    }
+
+    private boolean hasRefusingPartition(Topic topic) {
+        return IntStream.range(0, topic.partitions().size()).anyMatch(index -> isRefusing(topic, index));
     }
 
     private void askBroker(ClusterView view, BrokerState broker) {
