@@ -44,6 +44,11 @@ final class GroupAdminApi {
             callback.accept(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
             return;
         }
+        if (version > 0 && router.hasLostPartitionBeforeLoad()) {
+            // After the other errors, a client repeats only this broker's request. This one fails its whole listing.
+            callback.accept(new ListGroupsResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
+            return;
+        }
         Predicate<String> states = createFilter(request.statesFilter());
         Predicate<String> types = createFilter(request.typesFilter());
         Consumer<ListGroupsResponseData> onListing =

@@ -22,8 +22,11 @@ final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
     private List<PendingRequest<?>> waitingRequests = new ArrayList<>();
     private @Nullable Timer waitTimer;
     private @Nullable ShardSession session;
+    /** Null once it has run, or the partition was loaded. */
+    private @Nullable Runnable onEndedBeforeLoad;
 
-    OffsetsPartition(EventLoop loop, GroupThread thread, PartitionLeader leader) {
+    OffsetsPartition(EventLoop loop, GroupThread thread, PartitionLeader leader, Runnable onEndedBeforeLoad) {
+        this.onEndedBeforeLoad = onEndedBeforeLoad;
         this.loop = loop;
         this.thread = thread;
         this.leader = leader;
@@ -36,6 +39,14 @@ final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
 
     boolean hasEnded() {
         return leader.hasEnded();
+    }
+
+    void reportEndBeforeLoad() {
+        Runnable callback = onEndedBeforeLoad;
+        if (callback != null && hasEnded()) {
+            onEndedBeforeLoad = null;
+            callback.run();
+        }
     }
 
     void submitRequest(PendingRequest<?> request) {
@@ -68,6 +79,7 @@ final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
 
     @Override
     public void handleLoaded() {
+        onEndedBeforeLoad = null;
         takeWaitingRequests().forEach(this::submitRequest);
     }
 
@@ -84,6 +96,7 @@ final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
     private void startSession() {
         if (leader.hasEnded()) {
             leader.removeListener(this);
+            reportEndBeforeLoad();
         } else if (leader.isServing()) {
             session = new ShardSession(loop, thread, leader, this);
             session.startLoad();

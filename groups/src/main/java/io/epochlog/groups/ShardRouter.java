@@ -29,6 +29,7 @@ final class ShardRouter {
     private final GroupMetrics metrics;
     private final ControllerChannel controller;
     private final Map<PartitionId, OffsetsPartition> partitions = new TreeMap<>();
+    private final Map<PartitionId, Long> incompleteListingEndTimesMs = new TreeMap<>();
     private @Nullable GroupThread thread;
 
     ShardRouter(NodeRuntime runtime, GroupSettings settings, ControllerChannel controller) {
@@ -51,8 +52,10 @@ final class ShardRouter {
     void handleLeadership(PartitionLeader leader) {
         Topic topic = controller.getImage().findTopic(leader.getPartitionId().topicId());
         if (topic != null && topic.isInternal()) {
-            OffsetsPartition partition = new OffsetsPartition(runtime.loop(), getOrStartThread(), leader);
+            OffsetsPartition partition = new OffsetsPartition(
+                    runtime.loop(), getOrStartThread(), leader, () -> recordEndBeforeLoad(leader.getPartitionId()));
             partitions.put(leader.getPartitionId(), partition);
+            incompleteListingEndTimesMs.remove(leader.getPartitionId());
             partition.start();
         }
     }
@@ -87,6 +90,23 @@ final class ShardRouter {
     List<OffsetsPartition> listLedPartitions() {
         partitions.values().removeIf(OffsetsPartition::hasEnded);
         return List.copyOf(partitions.values());
+    }
+
+    /** Returns whether a leadership has just ended before its load, so that {@link UnloadedGroups} lacks its groups. */
+    boolean hasLostPartitionBeforeLoad() {
+        partitions.values().forEach(OffsetsPartition::reportEndBeforeLoad);
+        incompleteListingEndTimesMs
+                .values()
+                .removeIf(endMs -> endMs <= runtime.loop().getMonotonicMs());
+        return !incompleteListingEndTimesMs.isEmpty();
+    }
+
+    /** A later leadership of this broker lists the groups itself. */
+    private void recordEndBeforeLoad(PartitionId partitionId) {
+        OffsetsPartition latest = partitions.get(partitionId);
+        if (latest == null || latest.hasEnded()) {
+            incompleteListingEndTimesMs.put(partitionId, runtime.loop().getMonotonicMs() + UnloadedGroups.RETENTION_MS);
+        }
     }
 
     /** Returns whether an offsets partition has no leader, or is assigned to this broker, which does not lead it yet. */

@@ -14,7 +14,7 @@ import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
  * can reach a partition's next leader before a move and its previous leader afterwards. Confined to the group thread.
  */
 final class UnloadedGroups {
-    private static final long RETENTION_MS = 2_000;
+    static final long RETENTION_MS = 2_000;
 
     private final EventLoop loop;
     private final Deque<Listing> listings = new ArrayDeque<>();

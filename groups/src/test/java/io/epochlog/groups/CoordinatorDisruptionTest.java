@@ -76,6 +76,22 @@ class CoordinatorDisruptionTest {
         assertThat(fixture.listGroups()).isEmpty();
     }
 
+    /** Both the previous and the next leader may have answered without the partition's groups. */
+    @Test
+    void failsListingBrieflyAfterLosingPartitionBeforeItsLoad() {
+        fixture.awaitResponse(member.joinAndSync());
+        fixture.restartBroker();
+        fixture.moveLeadershipToOtherBroker();
+
+        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
+
+        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NOT_COORDINATOR);
+        fixture.simulation.runForMs(2_100);
+        assertThat(fixture.<ListGroupsResponseData>call(new ListGroupsRequestData(), 5)
+                        .errorCode())
+                .isZero();
+    }
+
     /** The next leader lists the group too. */
     @Test
     void refusesListingOfMovedPartitionToClientThatWouldRepeatItsGroups() {
