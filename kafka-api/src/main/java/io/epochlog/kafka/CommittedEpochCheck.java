@@ -47,8 +47,7 @@ final class CommittedEpochCheck {
             exchange.sendResponse(response);
             return;
         }
-        boolean namesPartitions =
-                request.topics() != null && request.groups().stream().allMatch(group -> group.topics() != null);
+        boolean namesPartitions = namesPartitions(request);
         context.refresher().refreshImage(imageCurrent -> {
             if (imageCurrent) {
                 reportPositions(
@@ -56,6 +55,10 @@ final class CommittedEpochCheck {
             }
             exchange.sendResponse(response);
         });
+    }
+
+    static boolean namesPartitions(OffsetFetchRequestData request) {
+        return request.topics() != null && request.groups().stream().allMatch(group -> group.topics() != null);
     }
 
     private void reportPositions(List<Position> suspectPositions, boolean refused) {

@@ -109,9 +109,24 @@ final class GroupHandler implements RequestDecoder {
         }
     }
 
+    private static boolean reportsOtherCoordinator(OffsetFetchResponseData response) {
+        Errors error = Errors.forCode(
+                response.groups().isEmpty()
+                        ? response.errorCode()
+                        : response.groups().getFirst().errorCode());
+        return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
+    }
+
     private void sendResponse(Exchange exchange, ApiMessage request, ApiMessage response) {
         Session session = exchange.getSession();
         if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
+            if (session.isLibrdkafkaClient()
+                    && CommittedEpochCheck.namesPartitions(fetch)
+                    && reportsOtherCoordinator(offsets)) {
+                // Its consumer repeats the request after a disconnect. After the error it would never read those
+                // partitions.
+                session.closeConnection();
+            }
             new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
         } else if (response instanceof ListGroupsResponseData listing
                 && exchange.getVersion() > 0

@@ -12,6 +12,11 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +70,45 @@ class GroupHandlerTest {
                 .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
     }
 
+    /** A librdkafka consumer repeats the request after a disconnect, and never reads its partitions after these errors. */
+    @ParameterizedTest
+    @CsvSource({
+        "librdkafka, 7, NOT_COORDINATOR, true, true",
+        "librdkafka, 9, NOT_COORDINATOR, true, true",
+        "librdkafka, 9, COORDINATOR_NOT_AVAILABLE, true, true",
+        "librdkafka, 9, COORDINATOR_LOAD_IN_PROGRESS, true, false",
+        "librdkafka, 9, NONE, true, false",
+        "librdkafka, 9, NOT_COORDINATOR, false, false",
+        "apache-kafka-java, 9, NOT_COORDINATOR, true, false"
+    })
+    void disconnectsLibrdkafkaConsumerThatFetchesOffsetsFromFormerCoordinator(
+            String softwareName, int version, Errors error, boolean namesPartitions, boolean expectedClosed) {
+        TestClient client = connectClient(softwareName);
+        var request = new OffsetFetchRequestData();
+        var response = new OffsetFetchResponseData();
+        if (version < 8) {
+            response.setErrorCode(error.code());
+        } else {
+            request.groups().add(new OffsetFetchRequestGroup().setTopics(namesPartitions ? List.of() : null));
+            response.groups().add(new OffsetFetchResponseGroup().setErrorCode(error.code()));
+        }
+
+        client.sendRequest(request, version);
+        completeGroupRequest(response);
+        cluster.simulation.runForMs(10);
+
+        assertThat(client.closed).isEqualTo(expectedClosed);
+        assertThat(client.getResponseCount()).isEqualTo(expectedClosed ? 0 : 1);
+    }
+
+    private void completeGroupRequest(ApiMessage response) {
+        cluster.simulation.runForMs(10);
+        cluster.getBroker(1)
+                .runtime()
+                .loop()
+                .execute(() -> cluster.groupCallbacks.getLast().accept(response));
+    }
+
     private TestClient connectDuringCoordinatorRestart(String softwareName) {
         Topic offsetsTopic = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1);
         cluster.controller.setBrokerLive(3, false);
@@ -88,11 +132,7 @@ class GroupHandlerTest {
 
     private Errors listGroups(TestClient client, int version) {
         client.sendRequest(new ListGroupsRequestData(), version);
-        cluster.simulation.runForMs(10);
-        cluster.getBroker(1)
-                .runtime()
-                .loop()
-                .execute(() -> cluster.groupCallbacks.getLast().accept(new ListGroupsResponseData()));
+        completeGroupRequest(new ListGroupsResponseData());
         return Errors.forCode(
                 client.receiveResponse(ListGroupsResponseData.class).errorCode());
     }
