@@ -31,5 +31,5 @@ a lower position would let a wrong mark lose records in an election that nobody 
 
 **Cost.** One WAL entry per rebuild. Until the first compaction after a forced election, each new epoch restarts an unfinished rebuild.
 
-**Remainder.** The fix needs 0.3.2 on the active controller and on the replica from the start of its rebuild. By reading: a stale follower
-whose damaged batch every other replica has deleted advances its log start past that batch, and is not marked until its snapshot arrives.
+**Remainder.** The fix needs 0.3.2 on the active controller and on the replica from the start of its rebuild.
+0.3.3 closes [two gaps](bug-incomplete-offsets-replicas.md).

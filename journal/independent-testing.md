@@ -75,7 +75,7 @@ The `leads-*.md` files have the results of earlier leads.
 - @platformatic/kafka 1.35 hangs on both releases; 2.20 works. franz-go keeps failing after a topic's recreation.
 - A secure `cluster start` on emptied controllers printed nothing for 100 s. `cluster recover` of 0.2.0 hangs on a cluster of feature version 3.
 - Decoy salts change when `__consumer_offsets` is created and in an upgrade, while real salts do not.
-- By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms; moves ignore the replica limit.
+- By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms.
 - A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.
 - Once on 30 brokers: after all nodes were killed and restarted, Java 4.4 group members read nothing from 81 partitions for at least 80 s. No record was lost.
 - Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.

@@ -43,7 +43,6 @@ A model examined these designs by reading. None was built.
 | KafkaJS depends on the live broker with the lowest ID | A broker cannot see whether a client reaches another one. Naming the answering broker spreads one client's changes over connections, where a delayed setting can override a later one. Doing so only without a controller's confirmation sends changes to a broker that is cut off | `MetadataResponseTest` |
 | A Java client reconnects to several brokers to change a setting again | A fresh request on an older connection equals a delayed one. Accepting it after 2 s would give Java clients the data loss that the others have with a late disconnect | `DelayedAdminRequestTest` |
 | Only a name's first address is used | Alternating addresses is unsafe, because a refusal at an unused one, such as `::1`, fails a running broker at once. Left to try: all addresses within one attempt | `HostResolverTest` |
-| Moves ignore the replica limit | Left to try: count present and pending replicas for each `Reassign`, and exempt decommissioning | `StateLimitsTest` |
 | `cluster recover` forgets `broker declare-lost` | The brokers' image lacks the flag. Absence from `BrokerQuorum` is no substitute, because dead brokers also leave it without a declaration, and an election would then not wait for their records | `RestoredControllersTest` |
 
 ## Limits

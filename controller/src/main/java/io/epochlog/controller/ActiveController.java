@@ -283,8 +283,7 @@ final class ActiveController {
             case ControllerRequest.ForceElection force -> recoveries.forceElection(batch, force);
             case ControllerRequest.ElectPreferredLeader elect ->
                 balancer.electPreferredLeader(batch, elect.partitionId());
-            case ControllerRequest.Reassign move ->
-                reassignments.reassignPartition(batch, move.partitionId(), move.targetReplicas());
+            case ControllerRequest.Reassign move -> reassignPartition(batch, move);
             case ControllerRequest.CancelReassignment cancel -> cancelReassignment(batch, cancel.partitionId());
             case ControllerRequest.SetDraining drain ->
                 membership.setDraining(batch, drain.brokerId(), drain.draining());
@@ -349,26 +348,34 @@ final class ActiveController {
         });
     }
 
+    private void reassignPartition(WriteBatch batch, ControllerRequest.Reassign request) {
+        List<Integer> currentIds = RequestException.requirePartition(batch.getImage(), request.partitionId())
+                .getCombinedReplicas();
+        for (int brokerId : request.targetReplicas()) {
+            if (!currentIds.contains(brokerId)) {
+                TopicValidation.checkReplicaLimit(batch.getState(), brokerId, 1, settings.limits());
+            }
+        }
+        reassignments.reassignPartition(batch, request.partitionId(), request.targetReplicas());
+    }
+
     private void decommissionBroker(WriteBatch batch, int brokerId) {
         RequestException.requireBroker(batch.getImage(), brokerId);
         membership.setDecommissioning(batch, brokerId, true);
 
         ReplicaPlacer placer = createPlacer(batch.getState());
         for (PartitionId partitionId : Reassignments.listPresentAndPendingReplicas(batch, brokerId)) {
-            reassignments.reassignPartition(
-                    batch,
-                    partitionId,
-                    selectTargetReplicas(
-                            batch, placer, batch.getPartition(partitionId).getFinalReplicas()));
+            reassignments.reassignPartition(batch, partitionId, selectTargetReplicas(batch, placer, partitionId));
         }
         membership.setDraining(batch, brokerId, true);
     }
 
     /** A move ends only once all its targets are in sync, so a replica that cannot catch up is replaced too, if possible. */
-    private List<Integer> selectTargetReplicas(WriteBatch batch, ReplicaPlacer placer, List<Integer> replicas) {
-        IntPredicate isEligible = brokerId -> canStoreReplicas(batch, brokerId);
+    private List<Integer> selectTargetReplicas(WriteBatch batch, ReplicaPlacer placer, PartitionId partitionId) {
+        List<Integer> replicas = batch.getPartition(partitionId).getFinalReplicas();
+        IntPredicate isEligible = createTargetFilter(batch, partitionId);
         try {
-            return placer.replaceReplicas(replicas, isEligible, isEligible);
+            return placer.replaceReplicas(replicas, brokerId -> canStoreReplicas(batch, brokerId), isEligible);
         } catch (RequestException _) {
             return placer.replaceReplicas(replicas, _ -> true, isEligible);
         }
@@ -394,10 +401,18 @@ final class ActiveController {
                 reassignments.reassignPartition(
                         batch,
                         partitionId,
-                        placer.replaceReplicas(
-                                originalReplicas, _ -> true, candidateId -> canStoreReplicas(batch, candidateId)));
+                        placer.replaceReplicas(originalReplicas, _ -> true, createTargetFilter(batch, partitionId)));
             }
         });
+    }
+
+    /** Accepts the brokers that can store a replica of the partition within their replica limit. */
+    private IntPredicate createTargetFilter(WriteBatch batch, PartitionId partitionId) {
+        List<Integer> currentIds = batch.getPartition(partitionId).getCombinedReplicas();
+        return brokerId -> canStoreReplicas(batch, brokerId)
+                && (currentIds.contains(brokerId)
+                        || batch.getState().getPartitionIndex().getReplicaCount(brokerId)
+                                < settings.limits().maxReplicasPerBroker());
     }
 
     private boolean canStoreReplicas(WriteBatch batch, int brokerId) {

@@ -189,7 +189,7 @@ final class RecoveryElections {
                     "only " + validReports.size() + " of the live replicas " + liveReplicas
                             + " have reported a position; retry, or name a broker");
         } else {
-            leader = selectHighest(batch, partition, listForcedCandidates(validReports));
+            leader = selectHighest(batch, partition, listForcedCandidates(partition, validReports));
         }
         batch.addCommitCallback(() -> LOG.warn(
                 "Forced the election of {} on partition={} with reports={}; committed records may be lost",
@@ -200,23 +200,30 @@ final class RecoveryElections {
     }
 
     /**
-     * A stale offsets log returns groups to earlier commits, whereas an incomplete one has no commit for some. Nothing commits
-     * without a second replica, so the refusal costs no availability.
+     * A stale offsets log returns groups to earlier commits, whereas an incomplete or empty one has no commit for some. Such a log
+     * is a candidate only if every replica has reported one.
      */
-    private static List<Report> listForcedCandidates(List<Report> validReports) {
-        if (validReports.size() == 1 && validReports.getFirst().incomplete()) {
-            throw new RequestException(
-                    ControllerError.NO_ELIGIBLE_LEADER,
-                    "the only live replica, brokerId="
-                            + validReports.getFirst().sender().brokerId()
-                            + ", has not finished copying the groups' commits; start another replica and retry, or name that broker");
+    private static List<Report> listForcedCandidates(PartitionState partition, List<Report> validReports) {
+        if (validReports.stream().noneMatch(Report::incomplete)) {
+            return validReports;
         }
         List<Report> completeReports = validReports.stream()
                 .filter(report -> !report.incomplete() && report.position().offset() > 0)
                 .toList();
-        return completeReports.isEmpty() || validReports.stream().noneMatch(Report::incomplete)
-                ? validReports
-                : completeReports;
+        if (!completeReports.isEmpty()) {
+            return completeReports;
+        }
+        if (validReports.size() < partition.replicas().size()) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER,
+                    "each live replica, brokerIds="
+                            + validReports.stream()
+                                    .map(report -> report.sender().brokerId())
+                                    .toList()
+                            + ", has not finished copying the groups' commits; start another of replicas="
+                            + partition.replicas() + " and retry, or name a broker");
+        }
+        return validReports;
     }
 
     /** R14: no follower gets past a batch without an intact copy, and only a forced leader may discard one that can be committed. */

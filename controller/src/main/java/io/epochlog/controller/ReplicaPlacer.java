@@ -24,7 +24,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>Brokers form a ring in which racks, and the hosts within a rack, alternate. The replicas of a partition span at
  * most {@code peerLimit / 2} steps of the ring, so a broker shares partitions with at most {@code peerLimit} others. The
- * order of priorities is: two live replicas, distinct racks, distinct hosts, the span, live brokers, balance.
+ * order of priorities is: two live replicas, distinct racks, distinct hosts, the span, live brokers, balance. A replacement
+ * ranks live brokers above the span, because a move to a dead broker does not complete.
  */
 final class ReplicaPlacer {
     /**
@@ -95,7 +96,7 @@ final class ReplicaPlacer {
                 failedCount += node.live ? 0 : 1;
             }
             boolean mustBeLive = failedCount >= replicationFactor - 2;
-            selected.add(selectFollower(selected, node -> node.live || !mustBeLive));
+            selected.add(selectFollower(selected, node -> node.live || !mustBeLive, /* isReplacement= */ false));
         }
         return selected.stream().map(node -> node.brokerId).toList();
     }
@@ -116,7 +117,8 @@ final class ReplicaPlacer {
                 selected.add(
                         selected.isEmpty()
                                 ? selectLeader(isEligible)
-                                : selectFollower(selected, node -> isEligible.test(node.brokerId)));
+                                : selectFollower(
+                                        selected, node -> isEligible.test(node.brokerId), /* isReplacement= */ true));
                 result.add(selected.getLast().brokerId);
             }
         }
@@ -136,7 +138,7 @@ final class ReplicaPlacer {
     private static RequestException createNoTargetException() {
         return new RequestException(
                 ControllerError.INVALID_REPLICATION_FACTOR,
-                "every broker that could take a replica has a full disk or was declared lost; free disk space or add a broker");
+                "every broker that could take a replica has a full disk, is at the replica limit or was declared lost; free disk space or add a broker");
     }
 
     private void checkCapacity(int replicationFactor) {
@@ -149,13 +151,14 @@ final class ReplicaPlacer {
     }
 
     /** Searches outwards from the first replica, and beyond the span only for a missing rack, host or live broker. */
-    private Node selectFollower(List<Node> selected, Predicate<Node> isEligible) {
+    private Node selectFollower(List<Node> selected, Predicate<Node> isEligible, boolean isReplacement) {
         boolean rackUnused = countDistinct(selected, node -> node.rack) < rackCount;
         boolean hostUnused = countDistinct(selected, node -> node.host) < hostCount;
         Candidate best = null;
         for (int distance = 1; distance <= ring.size() / 2; distance++) {
             if (distance > maxSpan
                     && best != null
+                    && (best.node().live || !isReplacement)
                     && !(rackUnused && best.rackConflicts() > 0)
                     && !(hostUnused && best.hostConflicts() > 0)) {
                 break;
@@ -164,7 +167,7 @@ final class ReplicaPlacer {
                 Node node = ring.get(Math.floorMod(selected.getFirst().ringIndex + direction * distance, ring.size()));
                 if (!selected.contains(node) && isEligible.test(node)) {
                     Candidate candidate = rateCandidate(node, selected);
-                    best = best == null || candidate.isBetterThan(best) ? candidate : best;
+                    best = best == null || candidate.isBetterThan(best, isReplacement) ? candidate : best;
                 }
             }
         }
@@ -221,12 +224,12 @@ final class ReplicaPlacer {
     }
 
     private record Candidate(Node node, int rackConflicts, int hostConflicts, int span, int tieBreaker) {
-        boolean isBetterThan(Candidate other) {
+        boolean isBetterThan(Candidate other, boolean isReplacement) {
             if (rackConflicts != other.rackConflicts) {
                 return rackConflicts < other.rackConflicts;
             } else if (hostConflicts != other.hostConflicts) {
                 return hostConflicts < other.hostConflicts;
-            } else if (span != other.span) {
+            } else if (span != other.span && (node.live == other.node.live || !isReplacement)) {
                 return span < other.span;
             } else if (node.live != other.node.live) {
                 return node.live;

@@ -212,15 +212,8 @@ final class TopicOperations {
                 limits.maxPartitionCount());
         Map<Integer, Integer> addedCounts = new TreeMap<>();
         assignments.forEach(replicas -> replicas.forEach(brokerId -> addedCounts.merge(brokerId, 1, Integer::sum)));
-        addedCounts.forEach((brokerId, addedCount) -> RequestException.requireWithinLimit(
-                "replicaCount[brokerId=" + brokerId + "]",
-                batch.getState()
-                                .getPartitionIndex()
-                                .getLoad(brokerId)
-                                .partitions()
-                                .size()
-                        + addedCount,
-                limits.maxReplicasPerBroker()));
+        addedCounts.forEach((brokerId, addedCount) ->
+                TopicValidation.checkReplicaLimit(batch.getState(), brokerId, addedCount, limits));
     }
 
     /** R3: a new partition's ISR is its live replicas. */

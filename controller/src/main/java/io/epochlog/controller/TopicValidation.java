@@ -92,4 +92,13 @@ final class TopicValidation {
             }
         }
     }
+
+    /** R15: refuses {@code addedCount} more replicas if the broker would then exceed its limit. */
+    static void checkReplicaLimit(
+            ControllerState state, int brokerId, int addedCount, ControllerSettings.StateLimits limits) {
+        RequestException.requireWithinLimit(
+                "replicaCount[brokerId=" + brokerId + "]",
+                state.getPartitionIndex().getReplicaCount(brokerId) + addedCount,
+                limits.maxReplicasPerBroker());
+    }
 }

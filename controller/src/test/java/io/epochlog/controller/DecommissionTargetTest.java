@@ -36,6 +36,21 @@ class DecommissionTargetTest {
                 .isEqualTo(ControllerError.INVALID_REPLICATION_FACTOR);
     }
 
+    /** Only brokers 11 to 17 are within the placement span of both remaining replicas. */
+    @Test
+    void prefersLiveBrokerOutsidePlacementSpan() {
+        TestCluster cluster = new TestCluster(30);
+        // The ring is ordered by host name: host1, host10, host11, and so on.
+        PartitionId partitionId = cluster.createPartition(10, 18, 19);
+        cluster.killBrokers(11, 12, 13, 14, 15, 16, 17);
+
+        assertThat(cluster.getError(new ControllerRequest.Decommission(19))).isEqualTo(ControllerError.NONE);
+
+        assertThat(cluster.getPartition(partitionId).getFinalReplicas())
+                .doesNotContain(19)
+                .allMatch(cluster::isLive);
+    }
+
     @Test
     void alsoReplacesRemainingReplicaThatCannotCatchUp() {
         TestCluster cluster = new TestCluster(5);

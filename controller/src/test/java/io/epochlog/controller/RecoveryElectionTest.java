@@ -14,6 +14,8 @@ import io.epochlog.metadata.control.PartitionProposal;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -297,6 +299,63 @@ class RecoveryElectionTest {
         assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
         assertThat(cluster.getLeaderId(partitionId)).isEqualTo(2);
         assertThat(getState().lastForcedEpoch()).isEqualTo(getState().epoch());
+    }
+
+    @Test
+    void recoveryElectionSkipsIncompleteLogThatIsNotCredible() {
+        cluster.cutPower(1, 2, 3);
+        restartWithIncompleteLog(1, 200);
+        restartBroker(2, 0, 100);
+        restartBroker(3, 0, 101);
+        waitForLeader(3);
+    }
+
+    @Test
+    void recoveryElectionElectsCredibleLogDespiteIncompleteFlag() {
+        cluster.cutPower(1, 2, 3);
+        cluster.getBroker(2).reportsIncompleteLogs = true;
+        restartBroker(1, 0, 100);
+        restartBroker(2, 0, 200);
+        restartBroker(3, 0, 101);
+        waitForLeader(2);
+    }
+
+    @ParameterizedTest(name = "secondLogIsEmpty={0}")
+    @ValueSource(booleans = {false, true})
+    void forcedElectionWaitsForCompleteLog(boolean secondLogIsEmpty) {
+        cluster.cutPower(1, 2, 3);
+        restartWithIncompleteLog(1, 200);
+        if (secondLogIsEmpty) {
+            cluster.getBroker(2).wipeDisk();
+            cluster.startBrokers(2);
+        } else {
+            restartWithIncompleteLog(2, 201);
+        }
+        assertStaysOffline();
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);
+
+        cluster.getBroker(3).damagedPartitions = List.of(partitionId);
+        restartBroker(3, 0, 40);
+        assertStaysOffline();
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(3);
+    }
+
+    @Test
+    void forcedElectionElectsHighestPositionIfEveryReplicaIsIncomplete() {
+        cluster.cutPower(1, 2, 3);
+        restartWithIncompleteLog(1, 200);
+        restartWithIncompleteLog(2, 202);
+        restartWithIncompleteLog(3, 201);
+        assertStaysOffline();
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(2);
+    }
+
+    private void restartWithIncompleteLog(int brokerId, long offset) {
+        cluster.getBroker(brokerId).wipeDisk();
+        cluster.getBroker(brokerId).reportsIncompleteLogs = true;
+        restartBroker(brokerId, 0, offset);
     }
 
     private PartitionState getState() {

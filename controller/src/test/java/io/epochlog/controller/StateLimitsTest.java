@@ -24,8 +24,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** R15 for the controllers' state, and R12 for topic IDs that have no tombstone. */
 class StateLimitsTest {
@@ -87,7 +85,6 @@ class StateLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void refusesMoveToBrokerAtTheReplicaLimit() {
         cluster = new TestCluster(1, 6, SETTINGS.withLimits(new ControllerSettings.StateLimits(4, 60_000, 3, 10, 1)));
         cluster.createPartition(1, 2, 3);
@@ -95,6 +92,40 @@ class StateLimitsTest {
 
         assertThat(cluster.getError(new ControllerRequest.Reassign(partitionId, List.of(1, 5, 6))))
                 .isEqualTo(ControllerError.INVALID_REQUEST);
+    }
+
+    @Test
+    void concurrentMovesCountPendingReplicas() {
+        cluster = new TestCluster(1, 7, SETTINGS.withLimits(new ControllerSettings.StateLimits(4, 60_000, 3, 10, 1)));
+        PartitionId firstId = cluster.createPartition(1, 2, 3);
+        PartitionId secondId = cluster.createPartition(4, 5, 6);
+        List<ControllerReply> replies = new ArrayList<>();
+
+        for (ControllerRequest request : List.of(
+                new ControllerRequest.Reassign(firstId, List.of(1, 2, 7)),
+                new ControllerRequest.Reassign(secondId, List.of(4, 5, 7)))) {
+            cluster.getBroker(1).client.sendRequest(request, TestCluster.TIMEOUT_MS, replies::add);
+        }
+        cluster.waitUntil(() -> replies.size() == 2);
+
+        assertThat(cluster.getPartition(secondId).getFinalReplicas()).containsExactly(4, 5, 6);
+        cluster.waitUntil(() -> cluster.getPartition(firstId).replicas().equals(List.of(1, 2, 7)));
+        assertThat(cluster.getError(new ControllerRequest.Reassign(firstId, List.of(1, 2, 3))))
+                .isEqualTo(ControllerError.NONE);
+        cluster.waitUntil(() -> cluster.getPartition(firstId).replicas().equals(List.of(1, 2, 3)));
+        assertThat(cluster.getError(new ControllerRequest.Reassign(secondId, List.of(4, 5, 7))))
+                .isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void decommissionSkipsBrokersAtTheReplicaLimit() {
+        cluster = new TestCluster(1, 7, SETTINGS.withLimits(new ControllerSettings.StateLimits(4, 60_000, 3, 10, 1)));
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        cluster.createPartition(4, 5, 6);
+
+        assertThat(cluster.getError(new ControllerRequest.Decommission(3))).isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getPartition(partitionId).getFinalReplicas()).containsExactly(1, 2, 7);
+        assertRefused(new ControllerRequest.Decommission(6), "replica limit");
     }
 
     @Test

@@ -47,6 +47,9 @@ final class TestBroker implements BrokerDiskStatus {
     boolean refusesConnections;
 
     List<PartitionId> damagedPartitions = List.of();
+    /** Whether each log is reported as an offsets log that lacks the copy of a compaction. */
+    boolean reportsIncompleteLogs;
+
     boolean startsEpochs = true;
     boolean changesIsr = true;
 
@@ -129,6 +132,9 @@ final class TestBroker implements BrokerDiskStatus {
         TestCluster.listPartitions(client.getImage()).forEach((partitionId, state) -> {
             LogPosition position = positions.getOrDefault(partitionId, LogPosition.EMPTY);
             if (state.leader() == null && state.replicas().contains(brokerId)) {
+                if (reportsIncompleteLogs) {
+                    proposals.add(new PartitionProposal.HandOver(partitionId, state.epoch(), false));
+                }
                 proposals.add(new PartitionProposal.ReportPosition(
                         partitionId, state.epoch(), position, client.isLogLost(partitionId)));
             } else if (getIdentity().equals(state.leader()) && !state.isEpochStarted() && startsEpochs) {

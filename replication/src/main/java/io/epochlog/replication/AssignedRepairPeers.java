@@ -112,6 +112,17 @@ public final class AssignedRepairPeers implements RepairPeers {
                 : topic.config().mayHaveExpiredRecords() || offset <= state.minLogStartOffset();
     }
 
+    @Override
+    public boolean mayLackCompactedCopy(PartitionId partitionId) {
+        Topic topic = controller.getImage().findTopic(partitionId.topicId());
+        PartitionState state = controller.getImage().findPartition(partitionId);
+        return topic != null
+                && topic.isInternal()
+                && state != null
+                && replicas.findLeader(partitionId) == null
+                && state.isr().stream().noneMatch(member -> member.equals(controller.getIdentity()));
+    }
+
     /** R8: a log that has lost data may have held any batch. Only a registration shows whether the disk is an old one. */
     private boolean isLogComplete(PartitionId partitionId) {
         return replicas.isServing() && !controller.isLogLost(partitionId);

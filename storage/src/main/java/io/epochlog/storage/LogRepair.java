@@ -152,9 +152,11 @@ final class LogRepair {
                         log.getPartitionId(),
                         offset,
                         deletion.getKey());
-                context.journal()
-                        .applyEntry(new WalEntry.AdvanceLogStart(
-                                log.getPartitionId(), offset, Math.max(offset, log.getHighWatermark())));
+                // A high watermark at the log start marks a compacted log as incomplete.
+                long highWatermark = context.peers().mayLackCompactedCopy(log.getPartitionId())
+                        ? offset
+                        : Math.max(offset, log.getHighWatermark());
+                context.journal().applyEntry(new WalEntry.AdvanceLogStart(log.getPartitionId(), offset, highWatermark));
                 context.journal().getCheckpointer().requestCleanup();
                 return true;
             }

@@ -127,7 +127,11 @@ final class LogState {
         highWatermark = Math.max(highWatermark, offset);
     }
 
-    void advanceLogStart(long offset) {
+    /** Applies a {@link WalEntry.AdvanceLogStart}. */
+    void advanceLogStart(long offset, long newHighWatermark) {
+        highWatermark = offset > logStartOffset && newHighWatermark == offset
+                ? offset
+                : Math.max(highWatermark, newHighWatermark);
         logStartOffset = Math.max(logStartOffset, offset);
     }
 

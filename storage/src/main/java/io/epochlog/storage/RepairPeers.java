@@ -33,4 +33,9 @@ public interface RepairPeers {
             PartitionId partitionId, long offset, int sourceId, List<Integer> askedBrokerIds) {
         return false;
     }
+
+    /** Returns whether this replica may lack the later records with which a compaction replaced the deleted ones. */
+    default boolean mayLackCompactedCopy(PartitionId partitionId) {
+        return false;
+    }
 }

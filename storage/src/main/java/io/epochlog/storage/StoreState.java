@@ -130,8 +130,7 @@ final class StoreState {
                 getLogForUpdate(truncate.partitionId()).truncateTo(truncate.position());
             case WalEntry.AdvanceLogStart advance -> {
                 LogState log = getLogForUpdate(advance.partitionId());
-                log.advanceHighWatermark(advance.highWatermark());
-                log.advanceLogStart(advance.offset());
+                log.advanceLogStart(advance.offset(), advance.highWatermark());
             }
             case WalEntry.InstallSnapshot install ->
                 getLogForUpdate(install.partitionId()).installSnapshot(install.snapshot());

@@ -15,7 +15,7 @@ public sealed interface WalEntry {
     @WireTag(2)
     record Truncate(PartitionId partitionId, LogPosition position) implements WalEntry {}
 
-    /** Raises the log start. */
+    /** Raises the log start. A {@code highWatermark} that equals the new log start replaces a higher one. */
     @WireTag(3)
     record AdvanceLogStart(PartitionId partitionId, long offset, long highWatermark) implements WalEntry {}
 

@@ -18,16 +18,26 @@ import org.pcollections.TreePSet;
 /**
  * Indexes derived from the image, so that no event needs a scan of all partitions. Immutable.
  *
+ * @param pendingCounts the target replicas that reassignments have not added to an assignment yet, by broker ID
  * @param leaderless the partitions without a leader
  * @param unbalanced the partitions whose preferred replica is in the ISR but does not lead
  */
 public record PartitionIndex(
-        PSortedMap<Integer, BrokerLoad> loads, PSortedSet<PartitionId> leaderless, PSortedSet<PartitionId> unbalanced) {
-    static final PartitionIndex EMPTY = new PartitionIndex(TreePMap.empty(), TreePSet.empty(), TreePSet.empty());
+        PSortedMap<Integer, BrokerLoad> loads,
+        PSortedMap<Integer, Integer> pendingCounts,
+        PSortedSet<PartitionId> leaderless,
+        PSortedSet<PartitionId> unbalanced) {
+    static final PartitionIndex EMPTY =
+            new PartitionIndex(TreePMap.empty(), TreePMap.empty(), TreePSet.empty(), TreePSet.empty());
     private static final BrokerLoad NO_LOAD = new BrokerLoad(List.of(), 0);
 
     public BrokerLoad getLoad(int brokerId) {
         return loads.getOrDefault(brokerId, NO_LOAD);
+    }
+
+    /** Returns the number of replicas that the broker has, or that reassignments are about to add to it. */
+    public int getReplicaCount(int brokerId) {
+        return getLoad(brokerId).partitions().size() + pendingCounts.getOrDefault(brokerId, 0);
     }
 
     private static boolean isUnbalanced(PartitionState state) {
@@ -45,11 +55,13 @@ public record PartitionIndex(
     static final class Update {
         private final PartitionIndex source;
         private final Map<Integer, LoadChange> changesByBroker = new HashMap<>();
+        private PSortedMap<Integer, Integer> pendingCounts;
         private PSortedSet<PartitionId> leaderless;
         private PSortedSet<PartitionId> unbalanced;
 
         Update(PartitionIndex source) {
             this.source = source;
+            pendingCounts = source.pendingCounts;
             leaderless = source.leaderless;
             unbalanced = source.unbalanced;
         }
@@ -62,6 +74,8 @@ public record PartitionIndex(
                 setAssigned(partitionId, oldReplicas, false);
                 setAssigned(partitionId, newReplicas, true);
             }
+            countPendingReplicas(before, -1);
+            countPendingReplicas(after, 1);
             leaderless = after != null && after.leader() == null
                     ? leaderless.plus(partitionId)
                     : leaderless.minus(partitionId);
@@ -74,7 +88,19 @@ public record PartitionIndex(
             for (Map.Entry<Integer, LoadChange> entry : changesByBroker.entrySet()) {
                 loads = loads.plus(entry.getKey(), entry.getValue().applyTo(source.getLoad(entry.getKey())));
             }
-            return new PartitionIndex(loads, leaderless, unbalanced);
+            return new PartitionIndex(loads, pendingCounts, leaderless, unbalanced);
+        }
+
+        private void countPendingReplicas(@Nullable PartitionState state, int delta) {
+            if (state == null) {
+                return;
+            }
+            for (int brokerId : state.targetReplicas()) {
+                if (!state.replicas().contains(brokerId)) {
+                    int count = pendingCounts.getOrDefault(brokerId, 0) + delta;
+                    pendingCounts = count == 0 ? pendingCounts.minus(brokerId) : pendingCounts.plus(brokerId, count);
+                }
+            }
         }
 
         private void setAssigned(PartitionId partitionId, List<Integer> replicas, boolean assigned) {

@@ -406,6 +406,10 @@ final class DamageTest {
     }
 
     private void flipBit(int brokerId, PartitionId partitionId, long offset) {
+        flipBit(scenario, brokerId, partitionId, offset);
+    }
+
+    static void flipBit(Scenario scenario, int brokerId, PartitionId partitionId, long offset) {
         SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
         for (String path : disk.listFiles("logs")) {
             ByteBuffer content = disk.copyContent(path);

@@ -141,6 +141,49 @@ final class RebuildingOffsetsLogTest {
         assertThat(fetchGroupOffset()).isEqualTo("offset=9");
     }
 
+    @Test
+    void followerThatDeletedItsDamagedPrefixIsNotElectedUnlessNamed() {
+        for (int commitCount = 0; commitCount < 4; commitCount++) {
+            assertThat(client.commitGroupOffset(7)).isEqualTo("committed");
+        }
+        restartStaleReplica();
+        restartStaleReplica();
+        // A rolled-back disk is verified, and therefore repaired, before its follower fetches.
+        SimulatedDisk disk = scenario.getNode(staleId).getDisk();
+        SimulatedDisk.Snapshot snapshot = disk.captureSnapshot();
+        restartStaleReplica();
+        compactWithoutStaleReplica();
+        scenario.runForMs(30_000);
+        disk.restoreSnapshot(snapshot);
+        DamageTest.flipBit(scenario, staleId, partitionId, 1);
+
+        scenario.cluster.startNode(staleId);
+        scenario.waitUntil(() -> scenario.findLog(staleId, partitionId) != null
+                && getLog(staleId).getLogStartOffset() > 0);
+        scenario.getNode(leaderId).kill();
+        emptyRebuildingReplica();
+        scenario.runForMs(1_000);
+        scenario.startBrokers(rebuildingId);
+        restartStaleReplica();
+
+        assertThat(getLog(staleId).getLogStartOffset()).isEqualTo(2);
+        assertThat(requestElection(-1))
+                .isInstanceOfSatisfying(
+                        ControllerReply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("has not finished copying"));
+
+        scenario.recoverBrokers(leaderId);
+        assertThat(fetchGroupOffset()).isEqualTo("offset=8");
+        assertThat(getLog(staleId).getHighWatermark())
+                .isGreaterThan(getLog(staleId).getLogStartOffset());
+    }
+
+    private void restartStaleReplica() {
+        scenario.getNode(staleId).kill();
+        scenario.startBrokers(staleId);
+        scenario.runForMs(2_000);
+    }
+
     private void compactWithoutStaleReplica() {
         long endOffset = getLog(staleId).getLogEndOffset();
         scenario.getNode(staleId).kill();
