@@ -33,3 +33,13 @@ recovered ISR, whose own image is newer than its loss, reports no flag. It was n
 then on their volumes. The changed directory ID flags all their logs. The broker cannot drop that flag, because it gets the same answer for an old disk that
 replaces an intact one. The controller would have to store that it has seen only empty directories since the recovery, which was not built.
 `RecoveryWithoutCopyTest.intactDisksElectLeaderAfterRecoveryOnUnmountedDirectories` is expected to fail.
+
+**Why the controllers must wait.** A, B and C hold offsets 0 to 9. Two executions follow, and each ends with the loss of all controllers:
+
+1. The disks of B and C are emptied. A has every acknowledged record.
+2. A is cut off. B leads, and B and C acknowledge offsets 10 to 19. Then their disks are emptied.
+
+A's log and metadata are equal in both, and the other disks are empty, so the recovered controllers receive the same messages. Electing A in the
+second execution reuses offsets 10 to 19, and a consumer at offset 20 skips the new records. Only a forced election, with its offset gap, is safe there.
+The state of `LostLogRecoveryTest`, where B has copied the records again, has such a twin too: B's disk is rolled back to that copy instead of emptied.
+This argument does not cover the unmounted directories.

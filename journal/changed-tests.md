@@ -9,7 +9,7 @@ record, but the row for `appendsEqualRecordsUnderReusedSequence` leaves one such
 | `ProducerActor.mayRepeatLostBatch` | **WEAKER, restored** as suggested | Its counter is cluster-wide, so one partition's lost producer state excuses `INVALID_RECORD` in others. Count per partition, or delete it (*) |
 | `SimulatedCluster.restoreControllers` (05f03ac2) | **WEAKER in coverage, restored** as suggested | No seed restores all controllers as files, so only scripted tests cover the wait for every broker after that. Choose between both kinds of restore (*) |
 | `ProducerSequenceTest.appendsEqualRecordsUnderReusedSequence`, deleted in 931d2f92 | **WEAKER in coverage, restored** as suggested | Its successors wait for the first answer, or model KafkaJS. Dropping a recognized client's equal records while the original is in flight would pass. Restore it with `reconnectAsSoftware("platformatic-kafka")` |
-| `ControllerGrowthTest` (ac95e98) | **WEAKER, open** | Writes may resume 15 s after the restart instead of about 5 s. The election keeps its 5 s, which is all that P5 promises. Removing the wait for registrations restores the limit. `FiveControllerRestartTest` requires the 5 s in simulated time |
+| `ControllerGrowthTest` (ac95e98) | **WEAKER, open** | Writes may resume 15 s after the restart instead of about 5 s. The election keeps its 5 s, which is all that P5 promises. It was not restored: the old limit included the start-up of six JVMs until they register, which depends on the machine's load, and failed at 5.5 s. `FiveControllerRestartTest` requires the 5 s in simulated time |
 | `RestoreOperator.isConfirmationOverdue` | **WEAKER, restored** in d82f95db | It recovered stuck controllers after any forced election. Now a broker's disk must also have lost data (*) |
 | The rest of `ConflictCheck` and `ProducerActor` | Follows the changelog | Partly stored batches and retries without a digest fail, and a failing producer is replaced. Stricter on uncommitted records, `KAFKA_STORAGE_ERROR` and `DUPLICATE_SEQUENCE_NUMBER` |
 | The rest of `CommittedLog` | As strict | A record may appear only as often as it was sent. 411c4f14 exempts only epochs that ended before the deletion was sent |

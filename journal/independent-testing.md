@@ -80,4 +80,3 @@ The `leads-*.md` files have the results of earlier leads.
 - Once on 30 brokers: after all nodes were killed and restarted, Java 4.4 group members read nothing from 81 partitions for at least 80 s. No record was lost.
 - Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.
 - A full leader exports no large producer snapshot, which could block a rebuild.
-- By reading: above 17 brokers a decommission may choose a dead target.
