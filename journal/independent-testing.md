@@ -68,6 +68,16 @@ An independent reader judged the [changed tests](changed-tests.md).
 
 That tester also read 3a4e322a, and found its checks as strict or stricter. It found two Java cases of `DelayedAdminRequestTest` weakened by 913a31a0.
 
+## On 0.3.2
+
+| Part | Finds | Other results |
+|---|---|---|
+| Histories on 5 and 30 brokers | 2: a librdkafka consumer never read after a coordinator move; short listings omitted groups | No loss, duplicate or skip in 23 histories; the checkers caught 61 of 61 planted errors. The tester relaxed an inherited check for the documented refusal of deleted batches. Flapping whole racks on overloaded cores stalled writes for 19 s |
+| Admin clients, operator's tools, and five fixes of 0.3.2 | 4: kafka-python's delayed deletion; its refused deletion, a regression; a first OffsetDelete refused; commands failed for a deleted topic | Eight histories with 528,000 records through upgrades, rollbacks, restores and decommissions. sarama was not available, and the trigger of 6322290e was not reproduced |
+| Consumers, connectors, and two fixes of 0.3.2 | 2 skips in recreated topics: from a position without an epoch, and with Streams 3.9 | 244,280 lines passed once through Connect and Streams under 42 faults |
+
+They judged the tests that those fixes had changed as strict as before. Earlier, another tester had found nothing in 10678609 and 33047a4d.
+
 ## Open leads
 
 The `leads-*.md` files have the results of earlier leads.
@@ -77,6 +87,5 @@ The `leads-*.md` files have the results of earlier leads.
 - Decoy salts change when `__consumer_offsets` is created and in an upgrade, while real salts do not.
 - By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms.
 - A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.
-- Once on 30 brokers: after all nodes were killed and restarted, Java 4.4 group members read nothing from 81 partitions for at least 80 s. No record was lost.
 - Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.
 - A full leader exports no large producer snapshot, which could block a rebuild.
