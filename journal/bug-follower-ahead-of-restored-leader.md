@@ -11,7 +11,10 @@ then read an entry beyond its log.
 restored log may act, as they do when the later entries are not in a snapshot.
 
 **Test.** `RestoredControllersTest.controllerWithLaterSnapshotDoesNotCrashRestoredLeader`. On 0.3.1 with only this fix, seed 910074124 passes.
-Seed 910068089 no longer crashes, but fails the progress check: both followers are ahead, so no controller becomes active. Only the leader's log names
-`cluster recover`, and the simulated operator reads no logs. After that command, the seed passes every check.
+Seed 910068089 no longer crashes, but fails the progress check: both followers are ahead, so no controller becomes active. That wait is correct, because
+the controllers have committed different logs. After `cluster recover`, which the simulated operator does not run in this state, the seed passes every check.
+
+At first only the leader's log named that command. `WaitReporter` now passes the reason to the brokers, for `cluster health`:
+`brokersNameTheRemedyIfAllFollowersAreAheadOfRestoredLeader`.
 
 **Cost.** That controller counts for no majority until the recovery.

@@ -58,6 +58,8 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     private final Metrics.Counter ineligibleCounter;
     private boolean draining;
     private boolean suspended;
+    private int divergenceTerm;
+    private @Nullable String divergenceReason;
 
     JoinedVoter(VoterContext context, RecoveredState recovered) {
         this.context = context;
@@ -130,6 +132,12 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
 
     boolean isCaughtUp() {
         return stateMachine.isCaughtUp();
+    }
+
+    /** Returns the cause and the remedy if a follower acknowledged more than this voter's log in the current term, or null. */
+    @Nullable
+    String findDivergenceReason() {
+        return divergenceTerm == getState().term() ? divergenceReason : null;
     }
 
     void appendEntry(ByteBuffer entry) {
@@ -340,13 +348,12 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
                 || accepted.lastIndex() <= lastIndex) {
             return false;
         }
+        divergenceTerm = accepted.term();
+        divergenceReason = "controller " + peerId + " has committed index=" + accepted.lastIndex()
+                + ", but the leader's log ends at index=" + lastIndex
+                + ", as after a restore from backups; stop all controllers and run 'epochlog cluster recover'";
         if (divergedPeerIds.add(peerId)) {
-            LOG.error(
-                    "Controller {} has committed index={}, but the leader's log ends at index={}, as after a restore from backups;"
-                            + " stop all controllers and run 'epochlog cluster recover'",
-                    peerId,
-                    accepted.lastIndex(),
-                    lastIndex);
+            LOG.error("Ignoring a follower: {}", divergenceReason);
         }
         return true;
     }

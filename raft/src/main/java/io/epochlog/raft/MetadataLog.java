@@ -44,7 +44,7 @@ public interface MetadataLog {
     /** Returns the peer endpoints of the voters, and of the controllers that are being added. */
     Map<Integer, Endpoint> getControllerEndpoints();
 
-    /** Returns the cause and the remedy if the quorum has no leader while this node waits for others (R13), or null. */
+    /** Returns the cause and the remedy if the quorum has no leader while this node waits for others (R13), or if it leads a follower that is ahead of its log; otherwise null. */
     @Nullable
     String findWaitReason();
 

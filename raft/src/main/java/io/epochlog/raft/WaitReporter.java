@@ -21,10 +21,13 @@ final class WaitReporter {
         context.runtime().loop().scheduleMs(FIRST_REPORT_MS, this::logWarnings);
     }
 
-    /** Returns the cause and the remedy if no leader is known and this controller waits for unresponsive ones, or null. */
+    /** Returns the cause and the remedy if this controller leads a follower that is ahead, or knows no leader and waits for unresponsive controllers; otherwise null. */
     @Nullable
     String findWaitReason() {
         JoinedVoter joined = voter.findJoinedVoter();
+        if (joined != null && joined.findDivergenceReason() != null) {
+            return joined.findDivergenceReason();
+        }
         if ((joined != null && (joined.isCaughtUp() || joined.getLeaderId() >= 0))
                 || listUnresponsiveIds().isEmpty()
                 || context.links().getPeerIds().stream()

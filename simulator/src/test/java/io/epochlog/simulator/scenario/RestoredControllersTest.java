@@ -79,6 +79,27 @@ final class RestoredControllersTest {
 
     @Test
     void controllerWithLaterSnapshotDoesNotCrashRestoredLeader() {
+        restoreLaterSnapshots(List.of(100));
+
+        assertInactive("does not descend");
+        recoverMetadata();
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
+    @Test
+    void brokersNameTheRemedyIfAllFollowersAreAheadOfRestoredLeader() {
+        restoreLaterSnapshots(List.of(100, 101));
+
+        assertThat(waitForActivation()).isEqualTo(-1);
+        assertThat(scenario.callController(A, new ControllerRequest.DescribeControllers()))
+                .asString()
+                .contains("the leader's log ends at", "epochlog cluster recover");
+        recoverMetadata();
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
+    /** Restores all controllers from a backup, and then each of {@code controllerIds} from a later one. */
+    private void restoreLaterSnapshots(List<Integer> controllerIds) {
         NodeSettings defaults = NodeSettings.FIXED_LEADERS;
         NodeSettings settings = new NodeSettings(
                 defaults.storage(),
@@ -95,18 +116,15 @@ final class RestoredControllersTest {
             scenario.runForMs(500);
         }
         killNodes(CONTROLLER_IDS);
-        SimulatedDisk.Snapshot laterBackup = scenario.getNode(100).getDisk().captureSnapshot();
+        Map<Integer, SimulatedDisk.Snapshot> laterBackup = scenario.cluster.backUpControllers();
         backup.forEach((nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreSnapshot(snapshot));
         startNodes(CONTROLLER_IDS);
-        assertInactive("does not descend");
-
-        killNodes(List.of(100));
-        scenario.getNode(100).getDisk().restoreSnapshot(laterBackup);
-        startNodes(List.of(100));
-
-        assertInactive("does not descend");
-        recoverMetadata();
-        scenario.awaitLog("1:[0,10)", A, B, C);
+        for (int controllerId : controllerIds) {
+            assertInactive("does not descend");
+            killNodes(List.of(controllerId));
+            scenario.getNode(controllerId).getDisk().restoreSnapshot(laterBackup.get(controllerId));
+            startNodes(List.of(controllerId));
+        }
     }
 
     /** Every running node has the same disk as after a power loss at the time of the snapshots, when FA6 requires a leader. */
