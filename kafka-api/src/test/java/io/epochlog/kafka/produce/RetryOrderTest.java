@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** No batch succeeds behind one that its client must still retry. */
 class RetryOrderTest extends ProducerSequenceFixture {
@@ -42,6 +44,19 @@ class RetryOrderTest extends ProducerSequenceFixture {
         assertResult(0, 1, "b", UNDECIDED);
         cluster.simulation.runForMs(15_000);
         assertResult(0, 2, "c", UNDECIDED);
+    }
+
+    /** A race in librdkafka skips the retry of sequence 0. A client that has read that response sends the same requests. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void acknowledgesNoBatchBehindAResponseThatWasLostWithTheFormerLeader() {
+        reconnectAsSoftware("librdkafka");
+        sendBatch(0, 0, "a");
+        cluster.simulation.runForMs(1_000);
+        moveLeader(2);
+        reconnectAsSoftware("librdkafka");
+
+        assertResult(0, 1, "b", RETRY);
     }
 
     /** Broker 1 refuses sequence 0, broker 2 stores one batch per value, and broker 1 leads again. */
