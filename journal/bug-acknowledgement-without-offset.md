@@ -29,3 +29,23 @@ applies, so librdkafka, which always retries, has no limit of four. Reading show
 **Tests.** `RetryOrderTest`. On real processes, 3 of 10 producers lacked offsets before the fix, and none after it.
 
 **Cost.** One counter increment per batch. A librdkafka client whose `client.software.name` is not recognized keeps the limit.
+
+## Open: the client misses an acknowledgement
+
+**Found by** an independent tester (a model): two records after two kills and a pause, and ten with `socket.max.fails=0`.
+
+**Cause.** Batch N is stored, but librdkafka 2.14.1 does not read its response, and N + 1 succeeds before the retry of N.
+
+- After a leader change, the thread of the former leader lowers the in-flight count before it requeues N
+  (`rd_kafka_msgbatch_handle_Produce_result`), and that of the new leader sends N + 1 in between. To reproduce it, drop a leader's responses,
+  drain it, let the client refresh its metadata, and kill it: 7 of 66 such batches had no offset, and the debug log shows that order. The
+  tester's first history fits this cause, but has no debug log.
+- With `socket.max.fails=0`, N times out without a disconnect, and the client discards its late response: 6 of 6 batches.
+
+A broker receives the same requests from a client that has read the response, so it can only refuse both.
+
+**Failed attempt.** A new leader refused once each batch whose predecessor was stored in an earlier leader epoch. None of 60 batches then
+lacked an offset after a leader change. But every such change cost each producer a retry and 100 ms, and with `retries=1`, 16 of 120 records
+failed, against none without it. The timeout case was unchanged; it would need a refusal of every pipelined batch.
+
+**Test.** `RetryOrderTest.acknowledgesNoBatchBehindAResponseThatWasLostWithTheFormerLeader`, expected to fail.
