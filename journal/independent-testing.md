@@ -88,4 +88,6 @@ The `leads-*.md` files have the results of earlier leads.
 - By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms.
 - A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.
 - Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.
-- A full leader exports no large producer snapshot, which could block a rebuild.
+- Once each: a librdkafka producer stalled for 10 s after `cluster recover`; one with a short timeout ended with "Unable to reconstruct MessageSet".
+- kafka-python's admin client keeps failing after the broker with the lowest ID restarts, probably by a bug of its own.
+- By reading: a static member that misses a rebalance has an old subscription, so its partitions may not count as retained after a topic's recreation.

@@ -25,17 +25,4 @@ These come from independent testers (models).
 
 ## Limits
 
-| ID | Verdict | Evidence |
-|---|---|---|
-| L18, X8 | The operator's choice | A restore follows a forced election with `--accept-data-loss`, and needs `--execute`. `quarantine list` names the groups that would read records again |
-| L21, X21 | The operator's choice | `acks=0` and `require.idempotence=false` are not the defaults |
-| X14 | The operator's choice | Nothing expires by default |
-| W14 | Allowed by the brief | Such a run of `cluster verify` says that it is incomplete, and exits with 3 (`ClusterVerifyCommandTest`) |
-| C14 | Allowed by the brief | A broker that fails loses no record. Each known trigger is fixed (`RequestFuzzTest`, `BadRequestTest`) |
-| S4, X31 | No fix is possible | A machine that is off sends nothing, and a default client sends nothing to another broker until its own timeout. `SilentBrokerTest` shows 5 s with the files in `config/clients` |
-| S14 | No fix is possible | The stall is a lock inside the clients' JVM |
-| S2, S3, W5 | Open | Single runs on earlier builds, which cannot be repeated exactly. A tester's soak of 21 minutes on 3b83173d had 266 faults and no gap. Its clients were not those of these runs |
-| S8, X32 | Open | Stalls after several brokers fail together include their restart. Not measured on this version, and no attempt was made |
-| S11, S12 | Open | Stalls under CPU starvation or an overloaded disk. No attempt was made beyond the [fixes of replication](leads-replication.md) |
-| W4, S5 to S7, X40, X41 | Open | They need 90 brokers on many machines, and were not run on this version |
-| X42 | Open | [Seeds](unreleased-work.md#new-seeds) still fail |
+The [verdicts](known-limits.md) are in one table.

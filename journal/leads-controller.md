@@ -47,36 +47,4 @@ A model examined these designs by reading. None was built.
 
 ## Limits
 
-These are the limits that 0.2.0 admitted.
-
-| ID | Verdict | Evidence |
-|---|---|---|
-| L1 | Fixed | A missing newest WAL file before a recovery: `MissingWalFileTest`. A run kept all 1,411 records |
-| L2 | Fixed for conflicting changes and prompt disconnects; open for other requests of Java clients; no fix is possible for the rest | Late admin requests: `ChangeOrderTest`, `DelayedAdminRequestTest`, five runs. For a client that repeats nothing, a late request [equals a fresh one](bug-delayed-purge.md); both classes have expected failures |
-| L4 | Fixed for copied files; no fix is possible for disk snapshots | Restored controllers act: `RecoveryScenarioTest.restoredControllersElectNothingThatTwoSilentReplicasCouldContradict`; a run kept all 20 records. [The argument](bug-restored-controllers-act.md), with expected failures in `RestoredControllersTest` |
-| L5 | Fixed | A rolled-back broker in a recovery: `RecoveryScenarioTest.brokerRestoredAfterRecoveryIsNotElectedWhileIntactReplicaIsSilent`. A run kept all 21 records |
-| L6 | Fixed | A recovery from brokers that were declared lost: `RecoveryScenarioTest.brokersThatWereDeclaredLostCannotRecoverAlone`. A run kept the topic |
-| L7 | Fixed for one or two empty brokers; no fix is possible for three | `ClusterCreationTest`, and a run. Empty controllers and three empty brokers have the disks and messages of a new installation; `threeEmptiedBrokersFormNoCluster` is expected to fail |
-| L15 | The operator's choice | Until `cluster finalize-upgrade`, nodes write the formats of 0.1.0 so that they can roll back |
-| L16 | No fix is possible | Two of five old controller disks, with a third down, are the disks of an execution in which the entry was never committed and four controllers must restart. `FiveVotersTest.keepsEntriesOnTwoOldDisksWhileAThirdVoterIsDown` is expected to fail. `controller.lost.voters` is the operator's choice |
-| W10 | No longer occurs | Three rounds of deleting a topic, killing all nodes and creating it again all succeeded. That was no power loss |
-| C3 | No fix is possible | A starting controller cannot tell its disk from an older copy whose later entries only the dead one holds. `ControllerLimitsTest.controllerRestartsWhileAnotherIsDead` is expected to fail |
-| C4 | The operator's choice | A forced election made one broker the majority, and `cluster recover` is the remedy for its loss. That command [dropped the election](bug-recovery-drops-forced-election.md), which is fixed |
-| C5 | No fix is possible | A minority of brokers cannot show that restarted controllers are no backup, nor make a change survive a recovery without them. `ControllerLimitsTest.acceptsChangeWhileMostBrokersAreDown` is expected to fail |
-| C6 | Open | A run still refused writes for 15 s. [No fix keeps R3](bug-quorum-loss-in-leader-move.md), and none without it was built. `PartialFailureTest.writesContinueIfTheQuorumIsLostDuringALeaderMove` is expected to fail |
-| C7 | No fix is possible | As C5, by reading: until a majority has the deletion, a recovery can undo it, so the leader can neither apply nor ignore it. It has no test of its own |
-| C8 | Allowed by the brief | A fault of the only recovered disk loses all controllers again. The brokers keep their copies and records, and the command can be repeated; the simulator does so |
-| C12 | Allowed by the brief | Two bad controller disks of three stop the quorum, and nothing wrong is committed: `ClusterIdGuardTest.electsNoForeignLogWhileAnotherDiskIsEmpty` |
-| C13 | Allowed by the brief | With three cold controllers on one core, 10,000 partitions were created in 2.2 s, with at most one controller failover. Leaders serve through those |
-| S17 | No fix is possible | An epoch must be durable at the controllers before it is used, so a failover takes several of their syncs. `ControllerLimitsTest.leaderIsReplacedWhileAllControllerDisksStall` is expected to fail |
-| X2 | No fix is possible | As L16 |
-| X3 | Fixed for copied files; no fix is possible for disk snapshots | As L4 |
-| X4 | Fixed | As L1 and L5 |
-| X5 | Fixed | As L6. A 127th recovery is still refused with an error |
-| X6 | Fixed for one or two empty brokers; no fix is possible for three | As L7 |
-| X9 | Allowed by the brief | Electing a replica without proof could replace acknowledged records, which the brief forbids. [Two cases](bug-two-lost-logs-after-recovery.md) in which proof could be kept are open |
-| X13 | The operator's choice | As L15 |
-| X33 | No fix is possible | As C3 |
-| X34 | Open | As C6 |
-| X35 | No fix is possible | As C5 |
-| X37 | Fixed for conflicting changes and prompt disconnects; open for other requests of Java clients; no fix is possible for the rest | As L2 |
+The [verdicts](known-limits.md) are in one table.

@@ -31,22 +31,4 @@ A developer (a model) checked these on 0.3.1. "Run" means separate processes and
 
 ## Limits
 
-| ID | Verdict | Evidence |
-|---|---|---|
-| W8, X16: default consumers move on silently | Allowed by the brief | The broker reports the divergence or the range error, and the application's `auto.offset.reset` decides. The brief's promise needs an epoch, which KafkaJS lacks. In a run, librdkafka got UNKNOWN_LEADER_EPOCH for a committed epoch of 99 |
-| W9, X29: commits and fetches of offsets across a recreation | No fix is possible for the remainder | Fixed for members (`RecreatedTopicTest`) and for stale coordinators (`CoordinatorFencingTest`). A consumer without membership or epochs [equals an operator's reset](bug-recreated-topic-inherits-commit.md) |
-| W12: an unknown topic has no partitions without a controller | Allowed by the brief | In a run it had the retriable LEADER_NOT_AVAILABLE, and a known topic was complete |
-| C1, X18: Java's `seek` with too high an epoch waits | Open for KIP-848 | In a run, 4.4.0 and 3.9.1 got `LogTruncationException` with `assign` and in classic groups. 4.4.0 with `group.protocol=consumer` got nothing in 10 s (`ForeignEpochSeekTest`). No fix was attempted, since the client keeps the epoch and the result to itself |
-| C15: a group above the member memory loses its members | The operator's choice | `group.members.max.bytes` sets the limit. Offsets stay, also when a replay throws (`MemoryLimitTest`) |
-| S1, X30: a member that stops during a failover stalls its partitions | No fix is possible for one timeout | It [equals a member that still waits](bug-leave-lost-in-failover.md) for the old coordinator. Further failovers are fixed for KIP-848 and open for classic groups |
-| S13: 69 million offsets take 6.3 s to load | Allowed by the brief | Its 5 s bound concerns a partition's reads and writes. That count is 1,700 groups on all 40,000 partitions, on 3 of 90 brokers. Not run again |
-| S16: an unreadable offsets log moves after 5 s; a departed static member delays a reassignment | Allowed by the brief | Both delays are bounded and lose nothing, and the second is what `group.instance.id` requests. Read |
-| A1: colliding keys | Fixed | `KeyedCollectionTest`, `RequestLimitTest.answersRequestsWhoseNamesHaveEqualHashCodes` |
-| A2, X38: peers are trusted | Allowed by the brief | It has no malicious nodes. An open peer port needs `allow.unauthenticated=true`. See also A4 and A5. Read |
-| A3: small frames are not weighed | Fixed | `RequestLimitTest.weighsEntriesOfSmallFrames` |
-| A4: no quotas | Allowed by the brief | It requires none. Read |
-| A5: revocation gaps | Allowed by the brief | It requires no revocation. ACL changes and user deletions reach open connections (`AuthorizationFaultTest`, `SaslTest`) |
-| A6: metrics and group descriptions show names | The operator's choice | They need `metrics.max.series`, or Describe on the group. Read |
-| A7: a damaged handshake turns checksums off | Fixed | [`HandshakeTest`](bug-handshake-downgrade.md) |
-| X17: a position without an epoch is not validated | Allowed by the brief | Its promise is for a fetch "with an offset and an epoch" |
-| X28: groups deliver at least once, and a timed-out commit may apply | Allowed by the brief | It promises only that consumers resume from saved offsets. The billing example charges once by storing its positions with its charges |
+The [verdicts](known-limits.md) are in one table.

@@ -49,17 +49,4 @@ named in such a row already existed.
 
 ## Limits
 
-| ID | Verdict | Evidence |
-|---|---|---|
-| L8 | Fixed | `DamageTest.emptiedMemberIsNoEvidenceThatADamagedBatchIsUncommitted`; passed on real processes |
-| L17, X15 | Fixed for a jump while the brokers run, also across a restart; no fix is possible for one while they are down | [Jump of all clocks](bug-jump-of-all-clocks.md). [Two clocks](bug-retention-after-clock-error.md) are fixed for epochs that last `retention.ms`. That nothing expires without a quorum is allowed by the brief, which asks for no expiry |
-| L19, X7 | Dropping what the forced leader lacks is the operator's explicit choice. Dropping what it holds is fixed, except for one case without a possible fix and one open case. The unassigned replica's uncommitted tail is fixed | [Lost lineage](bug-lost-lineage.md), [unassigned replica](bug-unassigned-tail-without-lineage.md) |
-| W6 | Fixed | `LostLineageTest.divergenceStaysExact`; passed on real processes |
-| W7, X19 | Fixed for elections with a gap. Forcing one before feature version 2 is the operator's explicit choice | `PrunedEpochScenarioTest.divergenceStaysExactAfterLineageAndHistoryArePruned`. The upper bound concerns only expired positions, which get `OFFSET_OUT_OF_RANGE` and have not diverged (`retainedPositionsStayExactAndExpiredOnesAreOutOfRange`). Elections at both versions were only read: the consumer gets an error or an offset below the log start |
-| W11 | Fixed | `MissedExpiryTest` |
-| W13, X39 | Allowed by the brief, which has no lookup by time | Such records need a raised `message.timestamp.after.max.ms` or an earlier release. The answer is never after the first valid match, so nothing valid is skipped (`OffsetLookupTest.boundsSearchThroughInvalidTimestamps`) |
-| X20 | Allowed: the operator's explicit choice | The lag of 10^12 follows only a forced election. Reusing the offsets instead would skip records |
-| C2 | Fixed | `DamageTest.leaderThatMissedAnExpiryDeletesItsDamagedCopyOfAnExpiredBatch`; passed on real processes |
-| S9 | Fixed | `DeletedBatchMatchTest.logAnswersWithinThreeSecondsAfterEverySnapshotIsLost`; on real processes the answer, a refusal, came after 1.3 s |
-| S10 | Fixed for separate incidents; otherwise allowed by the brief, which asks for two copies | `SlowBrokerTest.separateIncidentOnlyDoublesTheMark` |
-| S15, X36 | Allowed by the brief, which bounds elections and not latency | A follower that stalls for 1 s still leaves the ISR (`BackpressureTest`). A leader whose one member is silent hands over (`PartialFailureTest`) |
+The [verdicts](known-limits.md) are in one table.

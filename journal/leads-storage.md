@@ -39,30 +39,4 @@ The testers' scripts for eight storage findings and six producer findings were r
 
 ## Limits
 
-| ID | Verdict | Evidence |
-|---|---|---|
-| L3 | Fixed | librdkafka reported offset -1. `ProducerSequenceTest.acknowledgesNoBatchWhileItsPredecessorAwaitsRetry`. |
-| L9 | No fix is possible | Two disks drop their last synced writes while the third replica is down. They and the controller are then in the same state as if the batch had never been sent, where two intact disks must elect a leader. Only a third synchronous witness for each commit would differ. `LostFileTest.recordsSurviveIfTwoDisksDropThemWhileTheThirdReplicaIsDown`. |
-| L10 | No fix is possible | Equal records under a reused sequence. [Fixed](bug-equal-records-under-reused-sequence.md) for recognized clients; that file argues the rest. `ProducerSequenceTest.appendsEqualRecordsUnderSequenceThatKafkaJsReuses`. |
-| L11 | No fix is possible | A retry of sarama 1.45.2 with a new epoch and new timestamps has the bytes of a new, equal record. A broker also cannot know an order that the client has not numbered. `ProducerSequenceTest.storesRetryWithNewEpochAndTimestampOnce`. |
-| L12 | Allowed by the brief | KafkaJS reports success for records that it never sent. No broker received or acknowledged them. |
-| L13 | Fixed | A search that reaches its bound fails the batch. `RetryEvidenceTest.failsBatchWhoseSearchReachesItsBound` and `failsEachRenumberedBatchOfEqualRecords`. |
-| L14 | Open | Lost producer snapshots. [Fixed](bug-retry-after-lost-producer-snapshots.md) if the manifest lists the producer IDs. `DeletedBatchMatchTest.firstBatchWithNewTimestampConflictsAfterEveryCopyOfItsSegmentIsLost`. |
-| L20 | Allowed by the brief | If every replica loses WAL sectors, none survives intact. The partition waits for an operator, and the files are in quarantine. |
-| W1 | Allowed by the brief | A renumbered batch fails although it is stored once. An application's resend is a new record. |
-| W2 | No longer occurs | A producer that skips sequences failed too often after a forced election. `CampaignTest` has such producers and elections, and passes. The original seed was not run, because schedules have changed. |
-| W3 | Open | Valid batches fail in a new epoch after retention. Fixed for timestamps above the deleted ones (`RetryEvidenceTest.failsRenumberedRestOfDeletedBatchUntilTimestampsAdvance`); see the last lead. `DeletedBatchMatchTest.newEpochContinuesWithTheTimestampOfDeletedRecords`. |
-| C9 | The operator's choice | A forced leader waits for space for its quarantine, and discards nothing. Read. |
-| C10 | Allowed by the brief | After the loss of both manifest copies, one replica cannot rebuild until its quarantine is deleted. The others serve. Read. |
-| C11 | Allowed by the brief | A full disk refuses writes until an operator frees space. In the four runs above, all records stayed readable and writes then resumed. |
-| X1 | No fix is possible | As L9. |
-| X10 | The operator's choice | As C9. |
-| X11 | Allowed by the brief | No copy of the batch survives. Consumers get an error, and are not skipped ahead (`RangeRepairTest`). |
-| X12 | Allowed by the brief | Damage to the last frame passes for a torn write (`WalSalvageTest.overwrittenValueInLastFrameIsTornWrite`). Another replica holds it; on two disks it is L9. |
-| X22 | Allowed by the brief | As W1. |
-| X23 | No fix is possible | As L10 and L11. |
-| X24 | Open | As L14. |
-| X25 | Fixed | As L13. |
-| X26 | Open | As W3. |
-| X27 | Allowed by the brief | As L12. |
-| X43 | The operator's choice | The operator sets the throttle. A used-up reserve is C11. |
+The [verdicts](known-limits.md) are in one table.
