@@ -169,6 +169,10 @@ final class DamageTest {
                 discardCount++;
                 assertThat(scenario.getLeaderId()).isEqualTo(-1);
                 scenario.forceElection(4, A);
+            } else {
+                assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(4);
+                assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(4);
+                assertThat(scenario.getLeaderId()).isEqualTo(A);
             }
             scenario.waitUntil(scenario.cluster::isHealthy);
             scenario.commitRecords(A, 1);

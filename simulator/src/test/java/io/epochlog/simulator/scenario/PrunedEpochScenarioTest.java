@@ -252,9 +252,9 @@ final class PrunedEpochScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "100, 61000"})
+    @CsvSource({"0, 0, '[3,7)'", "100, 0, '[0,3) [3,7)'", "100, 61000, '[3,7)'"})
     void unassignedReplicaOlderThanTheLineageQuarantinesWhatARecoveryElectionRemoved(
-            int epochCount, long committedAgeMs) throws IOException {
+            int epochCount, long committedAgeMs, String expectedRanges) throws IOException {
         startWithShortLineage();
         scenario.runForMs(committedAgeMs);
         scenario.partitionNode(A, List.of(B, C));
@@ -265,7 +265,7 @@ final class PrunedEpochScenarioTest {
 
         unassignFirstLeaderAfterRecoveryElection(epochCount);
 
-        assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,7)");
+        assertThat(scenario.listQuarantinedRanges(A)).containsExactly(expectedRanges.split(" "));
     }
 
     /** Without a lineage, broker A cannot tell whether the other two disks dropped these synced batches. */
