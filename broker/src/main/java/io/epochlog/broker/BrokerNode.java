@@ -56,7 +56,9 @@ public final class BrokerNode {
         RepairPeers peers = new AssignedRepairPeers(runtime, node.controller, node.replicas, store.getRepairSource());
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
         EventLoop diskLoop = runtime.threads().startLoop("lineages");
-        new ClockJumpFile(runtime, diskLoop).attachReplicas(node.replicas);
+        ClockJumpFile clockJumpFile = new ClockJumpFile(runtime, diskLoop);
+        clockJumpFile.attachReplicas(node.replicas);
+        node.controller.addMetadataListener(clockJumpFile::applyUpdate);
         ObservedLineages observedLineages = new ObservedLineages(runtime, diskLoop);
         node.controller.addMetadataListener(observedLineages::applyUpdate);
         IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas, observedLineages);

@@ -1,5 +1,7 @@
 package io.epochlog.broker;
 
+import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.replication.ClockJump;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.runtime.EventLoop;
@@ -13,6 +15,8 @@ final class ClockJumpFile {
 
     private final BackgroundFile<Content> file;
     private Content content = new Content(List.of());
+    private boolean writable;
+    private boolean dirty;
 
     /** Reads the file, which blocks. */
     ClockJumpFile(NodeRuntime runtime, EventLoop diskLoop) {
@@ -24,9 +28,23 @@ final class ClockJumpFile {
         replicas.restoreClockJumps(content.jumps(), jumps -> {
             if (!jumps.equals(content.jumps())) {
                 content = new Content(jumps);
-                file.scheduleWrite();
+                dirty = true;
+                scheduleWriteIfAllowed();
             }
         });
+    }
+
+    /** Release 0.1.0 refuses a data directory with {@code metadata/}, so writes wait for feature version 2. */
+    void applyUpdate(MetadataUpdate update) {
+        writable = update.image().getFeatureVersion() >= FeatureVersion.V2;
+        scheduleWriteIfAllowed();
+    }
+
+    private void scheduleWriteIfAllowed() {
+        if (dirty && writable) {
+            dirty = false;
+            file.scheduleWrite();
+        }
     }
 
     record Content(List<ClockJump> jumps) {}

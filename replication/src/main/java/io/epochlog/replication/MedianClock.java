@@ -42,6 +42,9 @@ final class MedianClock {
 
     private static final int MAX_STORED_JUMP_COUNT = 1_024;
 
+    /** A smaller remainder of a corrected jump counts as the duration of the restart. */
+    private static final long MIN_REMAINING_JUMP_MS = 60_000;
+
     private final EventLoop loop;
     private final int localBrokerId;
     private final Supplier<MetadataImage> imageSource;
@@ -192,11 +195,15 @@ final class MedianClock {
         minOffsetsByTime.putIfAbsent(monotonicMs, offsetMs);
     }
 
-    /** A stored jump with a future time was corrected while this broker was down. */
+    /** A stored jump whose time is {@code aheadMs} in the future was corrected by at least that while this broker was down. */
     private void applyStoredJumps(long offsetMs) {
+        long nowMs = loop.getMonotonicMs();
         for (ClockJump jump : unappliedJumps) {
-            if (jump.timeMs() - offsetMs < loop.getMonotonicMs()) {
+            long aheadMs = jump.timeMs() - offsetMs - nowMs;
+            if (aheadMs < 0) {
                 recordOffset(jump.timeMs() - offsetMs, offsetMs - jump.distanceMs());
+            } else if (jump.distanceMs() - aheadMs >= MIN_REMAINING_JUMP_MS) {
+                recordOffset(nowMs, offsetMs - (jump.distanceMs() - aheadMs));
             }
         }
         unappliedJumps = List.of();

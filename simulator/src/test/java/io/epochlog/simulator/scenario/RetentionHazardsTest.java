@@ -5,6 +5,8 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.NodeSettings;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.SimulatedCluster;
@@ -28,7 +30,7 @@ final class RetentionHazardsTest {
     private static final long RETENTION_MS = 20_000;
     private static final long DAY_MS = 86_400_000;
 
-    private final ClusterScenario scenario = new ClusterScenario();
+    private ClusterScenario scenario = new ClusterScenario();
 
     /** After the longer delay, the records become due while the leader still has its followers' clocks. */
     @ParameterizedTest(name = "isolationDelayMs={0}")
@@ -145,6 +147,49 @@ final class RetentionHazardsTest {
 
         scenario.runForMs(RETENTION_MS / 2 + 2_000);
         assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    @Test
+    void jumpThatIsPartlyCorrectedDuringARestartDeletesNothingEarly() {
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        shiftAllClocks(DAY_MS);
+        scenario.runForMs(3_000);
+
+        restartAllBrokers(-60_000);
+
+        scenario.runForMs(RETENTION_MS / 2);
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+        scenario.runForMs(RETENTION_MS);
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    /** Release 0.1.0 refuses a data directory that contains {@code metadata/}. */
+    @Test
+    void jumpIsStoredOnlyFromFeatureVersionTwo() {
+        jumpClocksAtFeatureVersionOne();
+        assertThat(scenario.getNode(A).getDisk().listFiles("metadata")).isEmpty();
+
+        assertThat(scenario.callController(A, new ControllerRequest.FinalizeUpgrade()))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.runForMs(3_000);
+        restartAllBrokers(0);
+        scenario.runForMs(5_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void jumpBeforeARestartAtFeatureVersionOneDeletesNothingEarly() {
+        List<Long> logStarts = Scenario.runSetUp(() -> {
+            jumpClocksAtFeatureVersionOne();
+            List.of(A, B, C).forEach(scenario.checker.getDeletionChecker()::recordWrongClock);
+            restartAllBrokers(0);
+            scenario.runForMs(5_000);
+            return listLogStarts(A, B, C);
+        });
+        assertThat(logStarts).containsOnly(0L);
     }
 
     @Test
@@ -268,6 +313,17 @@ final class RetentionHazardsTest {
             return listLogStarts(A, B, C);
         });
         assertThat(logStarts).containsOnly(10L);
+    }
+
+    private void jumpClocksAtFeatureVersionOne() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        scenario = new ClusterScenario(3, List.of(List.of(A, B, C)),
+                new NodeSettings(base.storage(), base.replication(), base.kafkaApi(), base.controller().withInitialFeatureVersion(FeatureVersion.V1), base.raft()), Map.of());
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(1_000);
+        shiftAllClocks(DAY_MS);
+        scenario.runForMs(3_000);
     }
 
     private void restartAllBrokers(long clockDeltaMs) {
