@@ -20,3 +20,11 @@ has no space would keep the leader's disk full too.
 show the topic's first retention limit yet, or a leader that is elected again after it lost its own unsynced log start. No fix is possible for the first without a controller write
 for each expiry, which is [too many](retention-and-checksums.md#confirming-an-expiry): no running node knows of the expiry, and one clock
 must not expire records. `expiryHoldsAfterAReplicaThatMissedItIsForcedToLead` is expected to fail.
+
+**Two elections.** An independent tester (a model) then saw 14, 22 and 14 on real processes. A follower had applied an expiry, its acknowledgement was lost,
+and the leadership moved to it and back. `Leader.close` had discarded the pending expiry; it now applies it when a later epoch ends the leadership
+(`replacedLeaderAppliesTheExpiryThatAFollowerHasApplied`).
+
+**Still open.** A successor states its log start before its epoch commits, when another member, or a leader that crashed or registered again, can still lack it.
+`expiryThatOnlyTheSuccessorReceivedHoldsAfterASecondFailover` is expected to fail. No fix was attempted: ListOffsets and Fetch would both have to
+withhold the log start until the epoch commits, which stops offset resets while no follower can sync.

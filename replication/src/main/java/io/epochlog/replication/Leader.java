@@ -294,6 +294,10 @@ final class Leader implements Role, PartitionLeader {
     public void close(int knownEpoch) {
         if (!ended) {
             ended = true;
+            if (pendingLogStartOffset > 0 && knownEpoch > epoch) {
+                // The successor may have applied this confirmed expiry, and may return the leadership.
+                log.advanceLogStart(getPendingExpiryOffset());
+            }
             log.setDurabilityListener(null);
             leaderSet.removeLeader(this);
             isr.close();
@@ -489,10 +493,14 @@ final class Leader implements Role, PartitionLeader {
     private void reviewPendingExpiry() {
         if (pendingLogStartOffset > 0
                 && (isr.isLogStartDurable() || context.clock().getActiveMs() >= expiryDeadlineMs)) {
-            long offset = Math.min(pendingLogStartOffset, RetentionTask.findMaxExpiryOffset(log));
+            long offset = getPendingExpiryOffset();
             pendingLogStartOffset = 0;
             advanceLogStart(offset);
         }
+    }
+
+    private long getPendingExpiryOffset() {
+        return Math.min(pendingLogStartOffset, RetentionTask.findMaxExpiryOffset(log));
     }
 
     private void lookUpDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {

@@ -5,6 +5,8 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
+import io.epochlog.replication.PartitionLeader;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
@@ -73,6 +75,37 @@ final class EarliestOffsetTest {
         scenario.waitUntil(() -> scenario.listIsr().contains(B));
 
         assertThat(scenario.getLog(B).getLogStartOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void replacedLeaderAppliesTheExpiryThatAFollowerHasApplied() {
+        scenario.getNode(C).stallLoops("wal", 60_000);
+        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 10);
+        assertThat(scenario.getLog(A).getLogStartOffset()).isZero();
+        PartitionLeader leader = Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID));
+
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.waitUntil(leader::hasEnded);
+
+        assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void expiryThatOnlyTheSuccessorReceivedHoldsAfterASecondFailover() {
+        List<String> earliestOffsets = Scenario.runSetUp(() -> {
+            scenario.runForMs(RETENTION_MS - 100);
+            scenario.partitionNode(C, List.of(A, B));
+            scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 10);
+            scenario.getNode(A).kill();
+            scenario.awaitLeader(2, B);
+            String firstOffset = listEarliestOffset(B);
+            scenario.getNode(B).kill();
+            scenario.awaitLeader(3, C);
+            return List.of(firstOffset, listEarliestOffset(C));
+        });
+
+        assertThat(earliestOffsets).isNotEqualTo(List.of("offset=10", "offset=0"));
     }
 
     @Test
