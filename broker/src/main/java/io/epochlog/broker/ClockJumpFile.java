@@ -1,10 +1,10 @@
 package io.epochlog.broker;
 
 import io.epochlog.metadata.MetadataUpdate;
-import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.replication.ClockJump;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.Codec;
 import java.util.List;

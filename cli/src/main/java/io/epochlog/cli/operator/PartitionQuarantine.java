@@ -22,10 +22,14 @@ final class PartitionQuarantine {
     private final EpochHistory history = new EpochHistory();
     private final NavigableMap<LogPosition, RemovedBatch> batches = new TreeMap<>();
     private final List<String> fileLocations = new ArrayList<>();
+    private final List<PrunedRange> prunedRanges = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
 
     /** The offsets from {@code startOffset} up to {@code endOffset}, which is excluded. */
     record RemovedRange(int epoch, long startOffset, long endOffset) {}
+
+    /** Offsets of {@code file} outside every gap whose epochs the leader has pruned. They were either deleted or removed by an election. */
+    record PrunedRange(String file, long startOffset, long endOffset) {}
 
     PartitionQuarantine(ReplicaState leaderLog, OffsetGaps gaps, List<QuarantineFile> files) {
         this.leaderLog = leaderLog;
@@ -50,6 +54,10 @@ final class PartitionQuarantine {
     /** Returns the files that hold removed batches. */
     List<String> getFileLocations() {
         return fileLocations;
+    }
+
+    List<PrunedRange> getPrunedRanges() {
+        return prunedRanges;
     }
 
     /** Returns why the removed batches may be incomplete. */
@@ -104,7 +112,13 @@ final class PartitionQuarantine {
         List<RemovedBatch> removedBatches = new ArrayList<>();
         for (int index = 0; index < fileBatches.size(); index++) {
             RemovedBatch batch = fileBatches.get(index);
-            if (batch.recordCount() == 0 || isInLog(batch.position())) {
+            if (batch.recordCount() == 0) {
+                continue;
+            }
+            if (isInLog(batch.position())) {
+                if (history.isEpochPruned(batch.position().epoch())) {
+                    addPrunedBatch(file.getLocation(), batch);
+                }
                 continue;
             }
             if ((damagedCount == 0 && isIsolated(fileBatches, index))
@@ -126,6 +140,16 @@ final class PartitionQuarantine {
         if (damagedCount > 0 && (fileBatches.isEmpty() || !removedBatches.isEmpty())) {
             problems.add(file.getLocation() + " has " + damagedCount + " damaged or incomplete batches");
         }
+    }
+
+    private void addPrunedBatch(String fileLocation, RemovedBatch batch) {
+        boolean continuesRange = !prunedRanges.isEmpty()
+                && prunedRanges.getLast().file().equals(fileLocation)
+                && prunedRanges.getLast().endOffset() == batch.position().offset();
+        long startOffset = continuesRange
+                ? prunedRanges.removeLast().startOffset()
+                : batch.position().offset();
+        prunedRanges.add(new PrunedRange(fileLocation, startOffset, batch.getEndOffset()));
     }
 
     /** A dead leader's uncommitted tail can leave the log before the gap starts, and its retries then precede the gap. */

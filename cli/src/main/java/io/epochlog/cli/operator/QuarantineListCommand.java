@@ -108,14 +108,24 @@ final class QuarantineListCommand implements Callable<Integer> {
         }
     }
 
-    record Report(List<PartitionEntry> partitions, List<String> problems) {
+    record UndecidableEntry(String topic, int partition, List<PartitionQuarantine.PrunedRange> ranges) {
         String formatText() {
-            return (partitions.isEmpty()
-                            ? "No records were removed."
-                            : partitions.stream()
-                                    .map(PartitionEntry::formatText)
-                                    .collect(Collectors.joining("\n\n")))
-                    + QuarantineCommand.formatProblems(problems);
+            StringJoiner lines = new StringJoiner("\n  ").add(topic + "-" + partition);
+            ranges.forEach(range -> lines.add(
+                    "undecidable: [%d,%d) in %s".formatted(range.startOffset(), range.endOffset(), range.file())));
+            return lines.add(
+                            "the leader has pruned their epochs: these records were either deleted or removed by an election")
+                    .add("`quarantine restore` skips them; `log dump --records --quarantine FILE` prints them")
+                    .toString();
+        }
+    }
+
+    record Report(List<PartitionEntry> partitions, List<UndecidableEntry> undecidable, List<String> problems) {
+        String formatText() {
+            StringJoiner sections = new StringJoiner("\n\n").setEmptyValue("No records were removed.");
+            partitions.forEach(entry -> sections.add(entry.formatText()));
+            undecidable.forEach(entry -> sections.add(entry.formatText()));
+            return sections + QuarantineCommand.formatProblems(problems);
         }
     }
 
@@ -125,7 +135,11 @@ final class QuarantineListCommand implements Callable<Integer> {
         Report report = ClusterView.queryCluster(connection, cluster -> {
             QuarantineCatalog catalog = new QuarantineCatalog(cluster, selection);
             List<PartitionEntry> entries = new ArrayList<>();
+            List<UndecidableEntry> undecidableEntries = new ArrayList<>();
             catalog.visitPartitions((topic, index, quarantine) -> {
+                if (!quarantine.getPrunedRanges().isEmpty()) {
+                    undecidableEntries.add(new UndecidableEntry(topic.name(), index, quarantine.getPrunedRanges()));
+                }
                 if (topic.partitions().get(index).lastForcedEpoch() >= 0) {
                     forcedPartitions.add(new TopicPartition(topic.name(), index));
                 }
@@ -139,7 +153,7 @@ final class QuarantineListCommand implements Callable<Integer> {
             });
             entries.removeIf(
                     entry -> entry.gaps().isEmpty() && entry.removedRanges().isEmpty());
-            return new Report(entries, catalog.getProblems());
+            return new Report(entries, undecidableEntries, catalog.getProblems());
         });
         try (Admin admin = connection.createAdmin()) {
             addGroups(

@@ -118,6 +118,19 @@ final class RestorePlanTest {
     }
 
     @Test
+    void listsRecordsOfPrunedEpochOutsideTheGapAsUndecidable() {
+        history = List.of(new EpochEntry(5, 3));
+        PartitionQuarantine quarantine = readQuarantine(createFile(
+                createBatch(1, 1, 0, 1, "a"), createBatch(1, 2, 0, 2, "b"), createBatch(1, 3, 0, 3, "removed")));
+        var entry = new QuarantineListCommand.UndecidableEntry("events", 0, quarantine.getPrunedRanges());
+
+        assertThat(new QuarantineListCommand.Report(List.of(), List.of(entry), List.of()).formatText())
+                .containsOnlyOnce("undecidable:")
+                .contains("undecidable: [1,3)")
+                .doesNotContain("No records were removed");
+    }
+
+    @Test
     void skipsRecordsThatTheirProducerSentAgain() throws IOException {
         log.add(createBatch(5, GAP_END, 0, 3, "unchanged"));
         log.add(createBatch(5, GAP_END + 1, 1, 0, "equal"));

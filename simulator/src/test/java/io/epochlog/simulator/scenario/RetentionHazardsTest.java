@@ -5,10 +5,10 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.simulator.NodeSettings;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.AppendTime;
 import io.epochlog.storage.PartitionLog;
@@ -317,8 +317,16 @@ final class RetentionHazardsTest {
 
     private void jumpClocksAtFeatureVersionOne() {
         NodeSettings base = NodeSettings.FIXED_LEADERS;
-        scenario = new ClusterScenario(3, List.of(List.of(A, B, C)),
-                new NodeSettings(base.storage(), base.replication(), base.kafkaApi(), base.controller().withInitialFeatureVersion(FeatureVersion.V1), base.raft()), Map.of());
+        scenario = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(
+                        base.storage(),
+                        base.replication(),
+                        base.kafkaApi(),
+                        base.controller().withInitialFeatureVersion(FeatureVersion.V1),
+                        base.raft()),
+                Map.of());
         setRetention(A, RETENTION_MS);
         scenario.commitRecords(A, 10);
         scenario.runForMs(1_000);
