@@ -8,6 +8,8 @@ named in such a row already existed.
 | Lead | Result | Method |
 |---|---|---|
 | Gap batches count for `retention.bytes` | Fixed earlier | Ran `RetentionHazardsTest.sizeLimitIgnoresGapBatches` |
+| A follower with pruned epochs applies the log start before its snapshot, and skips quarantine | Showed on 0.3.3; [fixed](bug-log-start-before-quarantine.md) | `PrunedEpochScenarioTest.diskOlderThanTheHistoryIsRebuilt` |
+| Quarantining a tail on a full disk blocks that replica's deletion | True if the tail exceeds the free bytes, the reserve included: `QuarantineWriter` retries until space is freed, and its partial file holds that space. Unchanged, since the tail can be the only copy | Read |
 | A host whose clock is behind stamps too early | Showed; [fixed](bug-shared-host-clock.md) | Real processes, and `SharedHostRetentionTest` |
 | Old readings stamp too early after a suspension | Showed; [fixed](bug-shared-host-clock.md) | `SharedHostRetentionTest` |
 | `needsOlderBatches` ends the search at the cache's border | Gone: only a stored sequence 0 ends it, not a timestamp or a count | Read; `RetryEvidenceTest.failsRenumberedRecordsThatPrecedeOlderTimestamps` |

@@ -205,8 +205,10 @@ final class Follower implements Role {
         }
         phase = new Downloading();
         // On a full disk, the records that the leader has deleted may occupy the space that the copy needs.
-        leaderLogStartOffset = snapshot.offset();
-        applyLeaderLogStart();
+        if (!mayHoldRemovedRecords(snapshot)) {
+            leaderLogStartOffset = snapshot.offset();
+            applyLeaderLogStart();
+        }
         log.downloadSnapshot(snapshot, connectToLeader(leader), () -> !(phase instanceof Downloading), downloaded -> {
             if (downloaded != null) {
                 installSnapshot(downloaded);
@@ -226,14 +228,22 @@ final class Follower implements Role {
      * leader of an offsets log can lack the copy of the records below its start.
      */
     private boolean requiresQuarantine(LogSnapshot snapshot) {
-        boolean pruned = log.getLogEndOffset() > 0
-                && log.getEpochHistory().getLastEpoch()
-                        < snapshot.history().getFirst().epoch();
-        context.metrics().prunedEpochLookups.add(pruned ? 1 : 0);
+        context.metrics().prunedEpochLookups.add(isLastEpochPruned(snapshot) ? 1 : 0);
         return log.getLogEndOffset() > getLogStartLimit()
                 || (context.isOffsetsLog(log.getPartitionId())
                         && log.getEpochHistory().getLastEpoch() < state.lastForcedEpoch())
-                || (pruned && state.requiresQuarantine(log.getEpochHistory().findEpochAt(log.getLogStartOffset())));
+                || mayHoldRemovedRecords(snapshot);
+    }
+
+    private boolean mayHoldRemovedRecords(LogSnapshot snapshot) {
+        return isLastEpochPruned(snapshot)
+                && state.requiresQuarantine(log.getEpochHistory().findEpochAt(log.getLogStartOffset()));
+    }
+
+    private boolean isLastEpochPruned(LogSnapshot snapshot) {
+        return log.getLogEndOffset() > 0
+                && log.getEpochHistory().getLastEpoch()
+                        < snapshot.history().getFirst().epoch();
     }
 
     private Searching createSearch() {

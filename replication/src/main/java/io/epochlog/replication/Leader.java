@@ -358,6 +358,18 @@ final class Leader implements Role, PartitionLeader {
     }
 
     /**
+     * R9: returns whether a follower whose log ends in {@code followerEpoch} must quarantine it when it installs a snapshot. An earlier
+     * high watermark and log start would make it delete those records instead.
+     */
+    boolean requiresSnapshotBeforeBounds(int followerEpoch) {
+        if (!log.getEpochHistory().isEpochPruned(followerEpoch)) {
+            return false;
+        }
+        PartitionState state = context.controller().getImage().findPartition(getPartitionId());
+        return state != null && state.requiresQuarantine(followerEpoch);
+    }
+
+    /**
      * R11: deletes the records below {@code offset} on the followers first, so that no successor serves records that this leader
      * has reported as expired. Ignored while an earlier expiry is pending.
      */

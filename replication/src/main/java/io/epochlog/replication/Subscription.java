@@ -162,6 +162,7 @@ final class Subscription {
             return;
         }
         if (!closed
+                && !leader.requiresSnapshotBeforeBounds(cursorEpoch)
                 && (sentHighWatermark != log.getHighWatermark()
                         || sentLogStartOffset != leader.getLogStartForFollower(cursorOffset))) {
             addEntry();

@@ -132,8 +132,8 @@ final class PrunedEpochScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void diskOlderThanTheHistoryIsRebuilt(boolean hasRecoveryElection) throws IOException {
+    @CsvSource({"false, 0", "true, 0", "true, 3000"})
+    void diskOlderThanTheHistoryIsRebuilt(boolean hasRecoveryElection, long snapshotDelayMs) throws IOException {
         scenario.getNode(C).kill();
         SimulatedDisk.Snapshot oldDisk = scenario.getNode(C).getDisk().captureSnapshot();
         scenario.recoverBrokers(C);
@@ -148,6 +148,7 @@ final class PrunedEpochScenarioTest {
 
         scenario.getNode(C).kill();
         scenario.getNode(C).getDisk().restoreSnapshot(oldDisk);
+        scenario.getNode(scenario.getLeaderId()).stallLoops("storage-producers", snapshotDelayMs);
         scenario.recoverBrokers(C);
 
         assertThat(scenario.readBatches(C)).isNotEmpty().isEqualTo(scenario.readBatches(A));
