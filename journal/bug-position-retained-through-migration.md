@@ -16,8 +16,12 @@ that its members report as owned.
 **Kafka Streams.** An independent tester (a model) showed that 3.9.1, whose assignor is `stream`, skipped 100 of 210 records in the
 same way. If it committed before the rebalance, REBALANCE_IN_PROGRESS shut it down, so it now gets ILLEGAL_GENERATION.
 
+**Regression.** An independent tester (a model) showed that the first fix rewound a topic that was never deleted. The metadata keeps
+no deleted names, so a migration to the classic protocol attributes a member's deleted topic to each subscribed topic in which that member has no
+partition. It stored this ID for the whole group: another member's valid commit was refused, and it received 56 records instead of 5.
+`GenerationTopicIds` now stores the ID per member. Exempting a topic whose current ID any member holds would accept the stale
+position of another member. The `*PositionAfterMigrationWhileAnotherMemberOwns*` tests cover both cases.
+
 **Test.** `RecreatedTopicTest`.
 
-**Cost.** A tagged field in the member's record. The metadata keeps no deleted names, so a migration to the classic protocol that
-follows a deletion before a member has rejoined also suspects that member's subscribed topics in which it has no partition. Their
-commits without epochs are refused until the owner has rejoined without the partition, and those records are delivered again.
+**Cost.** A tagged field in the member's record, and one in its entry of a classic group's record. Earlier releases ignore both.

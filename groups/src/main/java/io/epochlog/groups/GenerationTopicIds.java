@@ -1,11 +1,13 @@
 package io.epochlog.groups;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -29,6 +31,12 @@ final class GenerationTopicIds {
 
     private final GroupMachine machine;
     private final Map<String, Uuid> topicIdsByName = new LinkedHashMap<>();
+    /**
+     * Overrides {@code topicIdsByName} in a migrated generation. A deleted topic's name is unknown, so its ID applies only to
+     * the member that was assigned it. That member's entry in the group's record holds these IDs.
+     */
+    private final Map<String, Map<String, Uuid>> predecessorIdsByMemberId = new HashMap<>();
+
     private int generationId = -1;
     /** The group as of its last records, if it used KIP-848. A migration to the classic protocol leaves it unchanged. */
     private @Nullable ConsumerGroup consumerGroup;
@@ -37,8 +45,9 @@ final class GenerationTopicIds {
         this.machine = machine;
     }
 
-    boolean isRecreated(String topicName, Uuid currentTopicId) {
-        return !topicIdsByName.getOrDefault(topicName, currentTopicId).equals(currentTopicId);
+    boolean isRecreated(String memberId, String topicName, Uuid currentTopicId) {
+        Uuid topicId = findTopicId(memberId, topicName);
+        return topicId != null && !topicId.equals(currentTopicId);
     }
 
     /** Returns the record to log in place of {@code record}. */
@@ -55,7 +64,13 @@ final class GenerationTopicIds {
             machine.getRetainedPartitions().startGeneration(value, this::isTopicDeleted);
             startGeneration(group);
         }
-        value.unknownTaggedFields().add(new RawTaggedField(TAG, encodeTopicIds()));
+        writeField(value, topicIdsByName);
+        for (GroupMetadataValue.MemberMetadata member : value.members()) {
+            Map<String, Uuid> predecessorIds = predecessorIdsByMemberId.get(member.memberId());
+            if (predecessorIds != null) {
+                writeField(member, predecessorIds);
+            }
+        }
         machine.getRetainedPartitions().addField(value);
         return CoordinatorRecord.record(record.key(), new ApiMessageAndVersion(value, FIRST_VERSION_WITH_TAGS));
     }
@@ -64,9 +79,10 @@ final class GenerationTopicIds {
     void loadTopicIds(ClassicGroup group, @Nullable GroupMetadataValue value) {
         startGeneration(group);
         if (value != null) {
-            value.unknownTaggedFields().stream()
-                    .filter(field -> field.tag() == TAG)
-                    .forEach(field -> decodeTopicIds(field.data()));
+            topicIdsByName.putAll(readField(value));
+            for (GroupMetadataValue.MemberMetadata member : value.members()) {
+                readField(member).forEach((name, topicId) -> putPredecessorId(member.memberId(), name, topicId));
+            }
             machine.getRetainedPartitions().loadField(value);
         }
     }
@@ -76,14 +92,27 @@ final class GenerationTopicIds {
         consumerGroup = machine.findGroup() instanceof ConsumerGroup group ? group : null;
     }
 
-    boolean isTopicDeleted(String topicName) {
-        Uuid topicId = topicIdsByName.get(topicName);
+    boolean isTopicDeleted(String memberId, String topicName) {
+        Uuid topicId = findTopicId(memberId, topicName);
         return topicId != null && machine.getTopics().isTopicDeleted(topicId);
+    }
+
+    private @Nullable Uuid findTopicId(String memberId, String topicName) {
+        Uuid predecessorId =
+                predecessorIdsByMemberId.getOrDefault(memberId, Map.of()).get(topicName);
+        return predecessorId != null ? predecessorId : topicIdsByName.get(topicName);
+    }
+
+    private void putPredecessorId(String memberId, String topicName, Uuid topicId) {
+        predecessorIdsByMemberId
+                .computeIfAbsent(memberId, _ -> new LinkedHashMap<>())
+                .put(topicName, topicId);
     }
 
     private void startGeneration(ClassicGroup group) {
         generationId = group.generationId();
         topicIdsByName.clear();
+        predecessorIdsByMemberId.clear();
         for (String name : group.subscribedTopics().orElse(Set.of())) {
             machine.getTopics().topicMetadata(name).ifPresent(topic -> topicIdsByName.put(topic.name(), topic.id()));
         }
@@ -98,13 +127,13 @@ final class GenerationTopicIds {
             if (group.hasMember(member.memberId())) {
                 for (String name : member.subscribedTopicNames()) {
                     RecreatedTopicGuard.findPredecessorId(machine.getTopics(), member, name)
-                            .ifPresent(topicId -> topicIdsByName.put(name, topicId));
+                            .ifPresent(topicId -> putPredecessorId(member.memberId(), name, topicId));
                 }
             }
         }
     }
 
-    private byte[] encodeTopicIds() {
+    private static void writeField(Message value, Map<String, Uuid> topicIdsByName) {
         ByteBufferAccessor fields = new ByteBufferAccessor(ByteBuffer.allocate(topicIdsByName.keySet().stream()
                 .mapToInt(name -> FIXED_ENTRY_BYTES + Utils.utf8Length(name))
                 .sum()));
@@ -113,13 +142,19 @@ final class GenerationTopicIds {
             fields.writeByteArray(Utils.utf8(name));
             fields.writeUuid(topicId);
         });
-        return fields.buffer().array();
+        value.unknownTaggedFields().add(new RawTaggedField(TAG, fields.buffer().array()));
     }
 
-    private void decodeTopicIds(byte[] bytes) {
-        ByteBufferAccessor fields = new ByteBufferAccessor(ByteBuffer.wrap(bytes));
-        while (fields.remaining() > 0) {
-            topicIdsByName.put(fields.readString(fields.readShort()), fields.readUuid());
+    private static Map<String, Uuid> readField(Message value) {
+        Map<String, Uuid> topicIdsByName = new LinkedHashMap<>();
+        for (RawTaggedField field : value.unknownTaggedFields()) {
+            if (field.tag() == TAG) {
+                ByteBufferAccessor fields = new ByteBufferAccessor(ByteBuffer.wrap(field.data()));
+                while (fields.remaining() > 0) {
+                    topicIdsByName.put(fields.readString(fields.readShort()), fields.readUuid());
+                }
+            }
         }
+        return topicIdsByName;
     }
 }

@@ -51,9 +51,10 @@ final class MigratingPositions {
             setPartitions(
                     member.memberId(),
                     Stream.concat(assigned, owned)
-                            .filter(partition -> machine.getGenerationTopicIds().isTopicDeleted(partition.topic())
-                                    || machine.getRetainedPartitions()
-                                            .containsPartition(partition.topic(), partition.partition()))
+                            .filter(partition ->
+                                    machine.getGenerationTopicIds().isTopicDeleted(member.memberId(), partition.topic())
+                                            || machine.getRetainedPartitions()
+                                                    .containsPartition(partition.topic(), partition.partition()))
                             .collect(Collectors.toCollection(LinkedHashSet::new)));
         }
     }

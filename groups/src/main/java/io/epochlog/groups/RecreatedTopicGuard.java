@@ -66,7 +66,8 @@ record RecreatedTopicGuard(
     }
 
     private void checkClassicCommit(ClassicGroup group, OffsetChange commit) {
-        boolean isRecreated = machine.getGenerationTopicIds().isRecreated(commit.topicName(), commit.topicId());
+        boolean isRecreated =
+                machine.getGenerationTopicIds().isRecreated(memberId, commit.topicName(), commit.topicId());
         RetainedPartitions retained = machine.getRetainedPartitions();
         Predicate<CommittedOffset> isRetained =
                 entry -> retained.containsPartition(commit.topicName(), entry.partitionIndex());

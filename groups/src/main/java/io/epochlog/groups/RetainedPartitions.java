@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -54,8 +54,8 @@ final class RetainedPartitions {
         fencedMemberIds.remove(memberId);
     }
 
-    /** {@code isTopicDeleted} tests whether the topic that had a name in the previous generation was deleted. */
-    void startGeneration(GroupMetadataValue value, Predicate<String> isTopicDeleted) {
+    /** {@code isTopicDeleted} takes a member ID and a topic name, and tests that member's topic of the previous generation. */
+    void startGeneration(GroupMetadataValue value, BiPredicate<String, String> isTopicDeleted) {
         fencedMemberIds.clear();
         if (value.protocol() == null
                 || EAGER_ASSIGNOR_NAMES.contains(value.protocol())
@@ -64,8 +64,9 @@ final class RetainedPartitions {
             return;
         }
         partitions = value.members().stream()
-                .flatMap(member -> EmbeddedProtocol.parseOwnedPartitions(member.subscription()))
-                .filter(partition -> partitions.contains(partition) || isTopicDeleted.test(partition.topic()))
+                .flatMap(member -> EmbeddedProtocol.parseOwnedPartitions(member.subscription())
+                        .filter(partition -> partitions.contains(partition)
+                                || isTopicDeleted.test(member.memberId(), partition.topic())))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 

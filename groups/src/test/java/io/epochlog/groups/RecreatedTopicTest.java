@@ -8,6 +8,7 @@ import io.epochlog.metadata.TopicConfig;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -274,6 +275,41 @@ class RecreatedTopicTest {
         assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void acceptsPositionAfterMigrationWhileAnotherMemberOwnsUnrelatedDeletedTopic(
+            boolean rebalancesFirst, boolean coordinatorRestarts) {
+        fixture.createTopic("retired", 2);
+        addKip848Member();
+        fixture.simulation.runForMs(1_000);
+        joinCooperatively();
+        ClassicMember secondMember = addCooperativeMember("events", "retired");
+        assertThat(secondMember.ownedPartitions)
+                .extracting(TopicPartition::topic)
+                .containsOnly("retired");
+        fixture.deleteTopic("retired");
+        migrateToClassic(secondMember, rebalancesFirst, coordinatorRestarts);
+
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(100L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void refusesPositionAfterMigrationWhileAnotherMemberOwnsRecreatedTopic(
+            boolean rebalancesFirst, boolean coordinatorRestarts) {
+        addKip848Member();
+        fixture.simulation.runForMs(1_000);
+        joinCooperatively();
+        recreateTopic(FIRST_EPOCH);
+        ClassicMember secondMember = addCooperativeMember("events");
+        assertThat(secondMember.ownedPartitions).isNotEmpty();
+        migrateToClassic(secondMember, rebalancesFirst, coordinatorRestarts);
+
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+    }
+
     /** The client cannot validate offset 100, so it reads the new topic from there, and takes the epoch of those records. */
     @ParameterizedTest
     @CsvSource({"range, REBALANCE_IN_PROGRESS", "cooperative-sticky, ILLEGAL_GENERATION"})
@@ -328,6 +364,53 @@ class RecreatedTopicTest {
         fixture.restartBroker();
 
         assertNewEpochIsRefused();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void refusesNewEpochAfterOffsetWithoutEpochAndCompactionAndFailover() {
+        joinWithAssignor("range");
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH);
+        compactOffsetsLog();
+        fixture.failOver();
+
+        assertNewEpochIsRefused();
+    }
+
+    /** Commits for another group until the log start offset has passed all existing records. */
+    private void compactOffsetsLog() {
+        OffsetClient otherClient = new OffsetClient(fixture, "audit", "payments", fixture.createTopic("payments", 1));
+        OffsetCommitRequestData request = otherClient.createCommit(1, 0);
+        request.topics().getFirst().partitions().getFirst().setCommittedMetadata("x".repeat(4_000));
+        for (int commitCount = 0; commitCount < 10_000 && fixture.log.startOffset == 0; commitCount++) {
+            request.topics().getFirst().partitions().getFirst().setCommittedOffset(commitCount);
+            assertThat(fixture.awaitResponse(otherClient.sendCommit(request, 9)))
+                    .isEqualTo(Errors.NONE);
+        }
+        assertThat(fixture.log.startOffset).isPositive();
+    }
+
+    private ClassicMember addCooperativeMember(String... topicNames) {
+        ClassicMember addedMember = new ClassicMember(fixture, 5);
+        addedMember.syncProtocolName = "cooperative-sticky";
+        addedMember.protocolNames = List.of(addedMember.syncProtocolName);
+        addedMember.topicNames = List.of(topicNames);
+        fixture.simulation.runForMs(1_000);
+        addedMember.ownedPartitions = fixture.awaitResponse(addedMember.joinAndSync());
+        return addedMember;
+    }
+
+    private void migrateToClassic(ClassicMember secondMember, boolean rebalances, boolean coordinatorRestarts) {
+        removeKip848Member();
+        if (coordinatorRestarts) {
+            fixture.restartBroker();
+        }
+        if (rebalances) {
+            CompletableFuture<List<TopicPartition>> secondAssignment = secondMember.joinAndSync();
+            joinCooperatively(0);
+            fixture.awaitResponse(secondAssignment);
+        }
     }
 
     private void assertNewEpochIsRefused() {
