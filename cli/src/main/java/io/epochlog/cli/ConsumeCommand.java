@@ -122,8 +122,9 @@ final class ConsumeCommand implements Callable<Integer> {
         CountDownLatch closed = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> waitForClose(closed), "consumer-close"));
         try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
-            EndCondition end =
-                    stopsAtEnd ? new EndCondition(consumer, partitions, () -> commitPositions(consumer)) : null;
+            EndCondition end = stopsAtEnd
+                    ? new EndCondition(consumer, partitions, getStartPolicy(), () -> commitPositions(consumer))
+                    : null;
             selectStartPosition(consumer, partitions);
             // Unlike System.out, this stream reports a failed write, such as to a closed pipe.
             printRecords(

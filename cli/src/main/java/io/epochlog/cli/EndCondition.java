@@ -14,15 +14,19 @@ import org.apache.kafka.common.TopicPartition;
 final class EndCondition {
     private final Consumer<?, ?> consumer;
     private final Map<TopicPartition, Long> endOffsets;
+    private final boolean startsAtEnd;
     private final Runnable commitPositions;
     /** The offsets of other members' partitions that are below their end, once this consumer's partitions are at theirs. */
     private Map<TopicPartition, Long> pendingOffsets = Map.of();
 
     private long lastProgressNanos;
 
-    EndCondition(Consumer<?, ?> consumer, List<TopicPartition> partitions, Runnable commitPositions) {
+    /** {@code startPolicy} is a value of {@code auto.offset.reset}. With {@code latest}, a partition without a committed offset is at its end. */
+    EndCondition(
+            Consumer<?, ?> consumer, List<TopicPartition> partitions, String startPolicy, Runnable commitPositions) {
         this.consumer = consumer;
         this.commitPositions = commitPositions;
+        startsAtEnd = startPolicy.equals("latest");
         endOffsets = consumer.endOffsets(partitions);
         lastProgressNanos = System.nanoTime();
     }
@@ -86,8 +90,10 @@ final class EndCondition {
                 offsets.put(committed.getKey(), committed.getValue().offset());
             }
         }
-        partitions.removeAll(offsets.keySet());
-        offsets.putAll(consumer.beginningOffsets(partitions));
+        if (!startsAtEnd) {
+            partitions.removeAll(offsets.keySet());
+            offsets.putAll(consumer.beginningOffsets(partitions));
+        }
         offsets.entrySet().removeIf(entry -> entry.getValue() >= getEndOffset(entry.getKey()));
         return offsets;
     }
