@@ -9,17 +9,14 @@ follower had no free byte afterwards. Retention freed nothing, also after a rest
 only at an eighth of the reserve, and did not count the bytes that the next checkpoint copies from the WAL. That checkpoint then failed forever,
 and only a checkpoint frees space.
 
-**Fix.** The backlog of a full follower outside the ISR uses catch-up credit. The follower grants that only while a quarter of its reserve would
-remain after the next checkpoint. Consumer groups, ISR members and epoch starts without a backlog keep the live credit. Sending no backlog at all
-would leave the epoch uncommitted for one missing record. A leader of 0.3.2 or earlier still uses the live credit.
+**Failed attempt.** The backlog of a full follower outside the ISR used catch-up credit, which it granted only while a quarter of its reserve would
+remain after the next checkpoint. On real processes (600 MB behind, one run each), 0.3.2 had no free byte, while the attempt kept 159 MiB and the
+cluster became healthy. Another independent tester (a model) found that it stopped reads that 0.3.2 serves: with 240 MiB free and a backlog of 10 kB,
+the new epoch did not commit. With 500 MiB free and a backlog of 160 MB, 2 of 20 partitions were unreadable. Reads after a failover matter more
+than the reserve, so the attempt was reverted before a release.
 
-**Test.** `DiskReserveTest.deletionFreesTheDiskOfAFollowerThatWasFarBehindInAFailover` and `groupsCommitAfterAFailoverWithAFullFollowerThatIsFarBehind`
-fail without the fix. On real processes (4.3 GiB ext4, 1,000 partitions, 600 MB behind, one run each), 0.3.2 had no free byte, also after the leader's
-return and a retention of 1 s. This build kept 159 MiB, and the cluster became healthy.
+**Still open.** Not tried: granting credit down to an eighth of the reserve, smallest backlog first, and requesting a checkpoint when that space ends.
+Retention also runs only in a committed epoch, so it frees nothing in such a partition while the failed leader is down. No fix was attempted for that,
+because it would widen when records are deleted.
 
-**Cost.** With less than that quarter left, a follower outside the ISR takes no backlog, however small. If it is the only follower, the new epoch
-stays uncommitted until it has space.
-
-**Still open.** Retention runs only in a committed epoch, so it frees nothing in such a partition while the failed leader is down.
-`retentionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown` is the expected failure. No fix was attempted, because it would widen when records are deleted.
-A deletion to an explicit offset works (`deletionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown`).
+**Test.** The expected failures of `DiskReserveTest` show both. `epochCommitsWithASmallBacklogOnAFollowerWithoutCatchUpSpace` covers the attempt's regression.

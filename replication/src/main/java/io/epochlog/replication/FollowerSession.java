@@ -327,13 +327,11 @@ final class FollowerSession {
         /**
          * Raises the limits unless the disk is behind, and returns whether they changed. A full disk grants credit from its
          * reserve, which the leader spends only on consumer groups and epoch starts. Once that is exhausted, only a fetch
-         * start gets a live window: epoch starts need credit, and reads and retention need those. Catch-up credit ends earlier.
+         * start gets a window: epoch starts need credit, and reads and retention need those.
          */
         private boolean grantCredit(boolean startsFetching) {
             long newLiveLimit = durableLiveBytes + context.settings().liveWindowBytes();
-            long newCatchUpLimit = context.store().hasCatchUpSpace()
-                    ? Math.max(catchUpLimitBytes, durableCatchUpBytes + getCatchUpWindowBytes())
-                    : catchUpLimitBytes;
+            long newCatchUpLimit = Math.max(catchUpLimitBytes, durableCatchUpBytes + getCatchUpWindowBytes());
             if ((newLiveLimit == liveLimitBytes && newCatchUpLimit == catchUpLimitBytes)
                     || (context.store().isReserveExhausted() && !startsFetching)) {
                 return false;

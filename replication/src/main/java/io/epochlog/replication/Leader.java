@@ -305,10 +305,6 @@ final class Leader implements Role, PartitionLeader {
         }
     }
 
-    long getEpochStartOffset() {
-        return epochStartOffset;
-    }
-
     boolean isStarted() {
         return started;
     }

@@ -9,7 +9,6 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,17 +141,14 @@ final class SendScheduler {
         while (!retryQueue.isEmpty()) {
             retryQueue.removeFirst().completeSend();
         }
-        requeueSubscriptions(throttledQueue, subscription -> !subscription.isThrottled());
-        if (!catchUpQueue.isReady()) {
-            requeueSubscriptions(catchUpQueue, Subscription::isLiveOnFullDisk);
-        }
+        releaseUnthrottled();
     }
 
     /** A waiting replica may have become necessary to accept writes. */
-    private void requeueSubscriptions(SendQueue queue, Predicate<Subscription> needsOtherQueue) {
-        for (Iterator<Subscription> iterator = queue.subscriptions.iterator(); iterator.hasNext(); ) {
+    private void releaseUnthrottled() {
+        for (Iterator<Subscription> iterator = throttledQueue.subscriptions.iterator(); iterator.hasNext(); ) {
             Subscription subscription = iterator.next();
-            if (needsOtherQueue.test(subscription)) {
+            if (!subscription.isThrottled()) {
                 iterator.remove();
                 enqueueRecords(subscription);
             }

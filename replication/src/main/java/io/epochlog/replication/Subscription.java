@@ -123,19 +123,7 @@ final class Subscription {
 
     /** Returns whether commits wait for this follower, or are about to. */
     boolean isLive() {
-        return progress.isRequired()
-                || (reachedLogEnd && progress.healthy)
-                || (leader.needsAnotherMember() && !needsCatchUpSpace());
-    }
-
-    /** Returns whether the follower's disk is full, and this subscription must not wait for its catch-up credit. */
-    boolean isLiveOnFullDisk() {
-        return !closed && session.isFollowerDiskFull() && isLive();
-    }
-
-    /** The backlog of a replica outside the ISR can exceed a full disk's reserve, so it needs catch-up credit. */
-    private boolean needsCatchUpSpace() {
-        return isBlockedByFullDisk() && !progress.isRequired() && cursorOffset < leader.getEpochStartOffset();
+        return progress.isRequired() || (reachedLogEnd && progress.healthy) || leader.needsAnotherMember();
     }
 
     /** Returns whether a reassignment is still copying the log to this follower. */
@@ -203,11 +191,6 @@ final class Subscription {
         if (isBlockedByFullDisk() && (cursorEpoch == leader.getEpoch() || leader.isEpochCommitted())) {
             // A full disk takes only the records that precede the start entry of an uncommitted epoch.
             session.getScheduler().enqueueRetry(this);
-            return;
-        }
-        if (queue.isLive() && needsCatchUpSpace()) {
-            // The disk became full while this subscription was queued.
-            completeSend();
             return;
         }
         CachedRun run = session.getScheduler().getCachedRun();

@@ -11,7 +11,7 @@ final class DiskSpaceMonitor {
     /** The last eighth of the reserve is left to elections and to the checkpoints that free space. */
     private static final int EXHAUSTED_RESERVE_DIVISOR = 8;
 
-    /** Replicas that catch up leave a quarter of the reserve, so that consumer groups continue. */
+    /** Snapshot exports for a replica's catch-up leave a quarter of the reserve, so that consumer groups continue. */
     private static final int CATCH_UP_RESERVE_DIVISOR = 4;
 
     private final StoreContext context;
@@ -49,7 +49,7 @@ final class DiskSpaceMonitor {
     }
 
     /**
-     * Returns whether a replica's catch-up may write {@code sizeBytes} more. A checkpoint copies the WAL's batches before it frees
+     * Returns whether snapshot exports may write {@code sizeBytes} more. A checkpoint copies the WAL's batches before it frees
      * anything, so those count as written.
      */
     boolean hasCatchUpSpace(long sizeBytes) {

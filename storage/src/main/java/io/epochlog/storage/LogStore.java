@@ -87,9 +87,6 @@ public interface LogStore {
     /** Returns whether so little of a full disk's reserve is left that consumer groups must not append either. */
     boolean isReserveExhausted();
 
-    /** Returns false if the disk is full, and the next checkpoint and consumer groups need the rest of its reserve. */
-    boolean hasCatchUpSpace();
-
     /** Returns how long the WAL write in progress has taken, or 0 if there is none. */
     long getWalStallMs();
 

@@ -249,11 +249,6 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
-    public boolean hasCatchUpSpace() {
-        return journal.getDiskSpace().hasCatchUpSpace(0);
-    }
-
-    @Override
     public boolean isDiskFull() {
         return journal.getDiskSpace().isDiskFull();
     }

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** Replicas catch up from a full disk's reserve, but leave the part that checkpoints and consumer groups need. */
+/** Failovers and rebuilds that write into a full disk's reserve. */
 final class DiskReserveTest {
     private static final NodeSettings DEFAULTS = NodeSettings.FIXED_LEADERS;
     private static final long RESERVE_BYTES = DEFAULTS.storage().diskReserveBytes();
@@ -39,6 +41,7 @@ final class DiskReserveTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void deletionFreesTheDiskOfAFollowerThatWasFarBehindInAFailover() throws IOException {
         failOverWithFullFollower(600);
         scenario.startBrokers(A);
@@ -68,16 +71,20 @@ final class DiskReserveTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void deletionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown() throws IOException {
         failOverWithFullFollower(600);
 
         deleteAllRecords(B);
 
-        scenario.waitUntil(Objects.requireNonNull(scenario.findLeader(B, Scenario.PARTITION_ID))::canCommit);
+        var leader = Objects.requireNonNull(scenario.findLeader(B, Scenario.PARTITION_ID));
+        scenario.simulation.tryRunUntil(leader::canCommit, Scenario.TIMEOUT_MS);
+        assertThat(leader.canCommit()).isTrue();
         scenario.commitRecords(B, 1);
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void groupsCommitAfterAFailoverWithAFullFollowerThatIsFarBehind() throws IOException {
         scenario.connectClient(A).findCoordinatorId();
         scenario.runForMs(2_000);
@@ -92,6 +99,24 @@ final class DiskReserveTest {
     @Test
     void epochCommitsWithAFullFollowerWhoseBacklogFitsItsReserve() throws IOException {
         failOverWithFullFollower(20);
+
+        assertThat(scenario.isEpochCommitted(B, Scenario.PARTITION_ID)).isTrue();
+    }
+
+    @ParameterizedTest(name = "reserveDivisor={0}")
+    @ValueSource(ints = {5, 10})
+    void epochCommitsWithASmallBacklogOnAFollowerWithoutCatchUpSpace(int reserveDivisor) {
+        commitBatches(1);
+        SimulatedDisk disk = scenario.getNode(C).getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES / reserveDivisor);
+        scenario.waitUntil(scenario.getBroker(C).node().getStore()::isDiskFull);
+        scenario.runForMs(1_000);
+        commitBatches(1);
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.runForMs(5_000);
 
         assertThat(scenario.isEpochCommitted(B, Scenario.PARTITION_ID)).isTrue();
     }
@@ -116,7 +141,7 @@ final class DiskReserveTest {
         scenario.runForMs(1_000);
         fillDisk(C);
         commitBatches(backlogBatchCount);
-        assertThat(scenario.listIsr()).containsExactly(A, B);
+        Scenario.runSetUp(() -> assertThat(scenario.listIsr()).containsExactly(A, B));
         scenario.getNode(A).kill();
         scenario.awaitLeader(2, B);
         scenario.runForMs(5_000);
