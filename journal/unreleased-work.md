@@ -102,7 +102,7 @@ The campaigns before that of 0.3.1 were stopped for newer code, so none of them 
 | 910068089, 910074124 | A follower ahead of a restored Raft leader | The crash is [fixed](bug-follower-ahead-of-restored-leader.md). With that fix the second passes, and the first needs `cluster recover` |
 | 910002350, 910032820, 910073084 | All three copies of a broker's identity were damaged, and it refused to start | The refusal is correct; the simulated operator does not empty that disk |
 | 910020039, 910020871, 910028110, 910040995, 910060031, 910063116 | Two or three logs flagged as lost after a recovery, by the controller's reports | [Open](bug-two-lost-logs-after-recovery.md) |
-| 910003305, 910006037, 910067611 | Controllers with restore markers waited for an emptied broker | [Open](bug-restore-marker-delays-activation.md) |
+| 910003305, 910006037, 910067611 | Controllers with restore markers waited for an emptied broker | [Open, except for the cause of 910006037](bug-restore-marker-delays-activation.md) |
 | 910085209 | As 900001031: the followers restarted at feature version 1, and flag their intact logs | Open; one forced election keeps every committed record |
 | 910098775 | A reassignment never completed | [Fixed](bug-reassignment-stalls-after-deferred-removal.md); it passes with that fix |
 | 910054778, 910080742, 910091517 | The refusing comparison had no digest of a batch whose damage was logged | [Open](bug-conflict-after-segment-drop.md) |

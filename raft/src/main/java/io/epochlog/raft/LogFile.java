@@ -113,8 +113,10 @@ final class LogFile {
         restoreMarker.recordSync();
     }
 
-    void clearRestore() {
+    /** Replaces the marker after all earlier records are durable, and before any later one is written. */
+    void clearRestore() throws IOException {
         restoreMarker.clearRestore();
+        sync();
     }
 
     /** Without the log that named its three voters, a configuration of five does not tell which ones they were. */

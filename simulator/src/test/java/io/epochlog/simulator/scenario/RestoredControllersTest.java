@@ -177,12 +177,12 @@ final class RestoredControllersTest {
         assertThat(activeControllerId).isEqualTo(102);
     }
 
-    /** The first activation is committed, but no controller has cleared the restore marker of its new directory yet. */
+    /** The first activation is committed, but no follower has cleared the restore marker of its new directory yet. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void powerLossAtTheFirstActivationNeedsNoSecondRecovery() {
         boolean isActive = Scenario.runSetUp(() -> {
             cutPowerAtFirstActivationAfterRecovery();
+            startNodes(CONTROLLER_IDS);
             return waitForActivation() >= 0;
         });
         assertThat(isActive).isTrue();
@@ -191,6 +191,8 @@ final class RestoredControllersTest {
     @Test
     void secondRecoveryEndsTheWaitForAnEmptiedBroker() {
         cutPowerAtFirstActivationAfterRecovery();
+        CONTROLLER_IDS.forEach(this::replaceFilesWithCopies);
+        startNodes(CONTROLLER_IDS);
         assertInactive("brokers [0] may have newer metadata");
 
         recoverMetadata();
@@ -340,7 +342,6 @@ final class RestoredControllersTest {
         recoverMetadata();
         scenario.waitUntil(() -> scenario.getImage().getHistory().getActivationId() != 0);
         CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).losePower());
-        startNodes(CONTROLLER_IDS);
     }
 
     private void replaceFilesWithCopies(int nodeId) {
