@@ -13,6 +13,9 @@
 the ISR, that repair sets the high watermark to the new log start in the same WAL entry, which is the existing mark. Earlier releases read
 the entry, and keep the higher value.
 
+An independent tester (a model) then lost every commit when all live replicas were empty. An offsets log that is empty after a loss of data now counts as
+incomplete too (`RecoveryElectionTest.forcedElectionOfEmptiedOffsetsLogNeedsANamedBroker`).
+
 **Rejected** for B. Emptying the log deletes intact commits. A mark in memory does not survive a restart.
 
 **Test.** A: `RecoveryElectionTest.forcedElectionWaitsForCompleteLog`; that class also tests which incomplete logs a recovery election skips.

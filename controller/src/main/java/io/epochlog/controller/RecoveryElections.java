@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.metadata.Topic;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
@@ -189,7 +190,9 @@ final class RecoveryElections {
                     "only " + validReports.size() + " of the live replicas " + liveReplicas
                             + " have reported a position; retry, or name a broker");
         } else {
-            leader = selectHighest(batch, partition, listForcedCandidates(partition, validReports));
+            Topic topic = batch.getImage().findTopic(partitionId.topicId());
+            boolean isOffsetsLog = topic != null && topic.isInternal();
+            leader = selectHighest(batch, partition, listForcedCandidates(partition, validReports, isOffsetsLog));
         }
         batch.addCommitCallback(() -> LOG.warn(
                 "Forced the election of {} on partition={} with reports={}; committed records may be lost",
@@ -203,8 +206,8 @@ final class RecoveryElections {
      * A stale offsets log returns groups to earlier commits, whereas an incomplete or empty one has no commit for some. Such a log
      * is a candidate only if every replica has reported one.
      */
-    private static List<Report> listForcedCandidates(PartitionState partition, List<Report> validReports) {
-        if (validReports.stream().noneMatch(Report::incomplete)) {
+    private static List<Report> listForcedCandidates(PartitionState partition, List<Report> validReports, boolean isOffsetsLog) {
+        if (validReports.stream().noneMatch(report -> report.incomplete() || (isOffsetsLog && report.logLost() && report.position().offset() == 0))) {
             return validReports;
         }
         List<Report> completeReports = validReports.stream()

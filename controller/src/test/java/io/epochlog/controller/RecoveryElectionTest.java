@@ -1,5 +1,7 @@
 package io.epochlog.controller;
 
+import java.util.Map;
+import io.epochlog.metadata.Topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.BrokerIncarnation;
@@ -350,6 +352,25 @@ class RecoveryElectionTest {
         assertStaysOffline();
         assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
         assertThat(cluster.getLeaderId(partitionId)).isEqualTo(2);
+    }
+
+    @Test
+    void forcedElectionOfEmptiedOffsetsLogNeedsANamedBroker() {
+        PartitionId offsetsId = new PartitionId(cluster.createTopicId(), 0);
+        cluster.sendRequest(new ControllerRequest.CreateTopic(
+                offsetsId.topicId(), Topic.OFFSETS_TOPIC_NAME, -1, -1, List.of(List.of(1, 2, 3)), Map.of(), false));
+        cluster.runForMs(200);
+        cluster.cutPower(1, 2, 3);
+        cluster.getBroker(2).wipeDisk();
+        cluster.getBroker(3).wipeDisk();
+        cluster.startBrokers(2, 3);
+        assertStaysOffline();
+
+        assertThat(cluster.getError(new ControllerRequest.ForceElection(offsetsId, -1)))
+                .isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);
+        assertThat(cluster.getError(new ControllerRequest.ForceElection(offsetsId, 2)))
+                .isEqualTo(ControllerError.NONE);
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
     }
 
     private void restartWithIncompleteLog(int brokerId, long offset) {
