@@ -9,12 +9,13 @@
 
 **Cause.** A: the refusal required exactly one report. B: only a snapshot marked a log as incomplete.
 
-**Fix.** A: without a complete log that has records, the election is refused until every replica has reported. B: on a follower outside
-the ISR, that repair sets the high watermark to the new log start in the same WAL entry, which is the existing mark. Earlier releases read
+**Fix.** A: without a complete log that has records, the election is refused until every replica has reported. B: on a follower,
+that repair sets the high watermark to the new log start in the same WAL entry, which is the existing mark. Earlier releases read
 the entry, and keep the higher value.
 
 An independent tester (a model) then lost every commit when all live replicas were empty. An offsets log that is empty after a loss of data now counts as
-incomplete too (`RecoveryElectionTest.forcedElectionOfEmptiedOffsetsLogNeedsANamedBroker`).
+incomplete too (`RecoveryElectionTest.forcedElectionOfEmptiedOffsetsLogNeedsANamedBroker`). The first fix of B exempted ISR members, and the same tester lost 52 of 101
+commits through a follower whose metadata was stale (`RebuildingOffsetsLogTest.followerWithStaleMetadataMarksItsLogAfterDeletingADamagedPrefix`).
 
 **Rejected** for B. Emptying the log deletes intact commits. A mark in memory does not survive a restart.
 

@@ -10,12 +10,15 @@
 | 910006037 | Every controller has a marker after `cluster recover` on empty disks. They lost power after proposing the first activation, and before clearing the markers | A second `cluster recover` |
 
 **Fix** of the second case, which seed 385 also showed in the test suite. A leader clears its marker once it may act, before it writes its first entry. It needs no
-less evidence than before, and a copy of those files is still recognized by their creation time. Seed 385 passed with that change alone. Clearing a marker
-now also syncs, so that no later entry precedes it on disk; that changes the schedule of every seed.
+less evidence than before, and a copy of those files is still recognized by their creation time. Seed 385 passes with it.
+
+**Withdrawn.** A further sync would also cover a power loss between the entry's sync and the marker's replacement. It had no test, and changed the schedule of every
+seed, so that 385 no longer tested this fix. With it, seeds 553 and 1763 of the test suite failed, by two open issues that it does not touch: the
+[missing digest](bug-conflict-after-segment-drop.md) and the follower that restarts at feature version 1. Withdrawing it fixes neither.
 
 **Not fixed** for the first case. A shorter interval only shortens the wait, and a leader must last 10 s to log why it waits if all controllers are restored.
 
 **Test.** In `RestoredControllersTest`, `powerLossAtTheFirstActivationNeedsNoSecondRecovery`. `secondRecoveryEndsTheWaitForAnEmptiedBroker` shows that a backup from that
 moment still waits. `controllerOnItsOriginalFilesBecomesActiveSoonAfterAFailedTransfer` is expected to fail.
 
-**Cost.** One sync when a marker is cleared.
+**Cost.** None.

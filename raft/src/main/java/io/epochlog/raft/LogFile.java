@@ -113,10 +113,8 @@ final class LogFile {
         restoreMarker.recordSync();
     }
 
-    /** Replaces the marker after all earlier records are durable, and before any later one is written. */
-    void clearRestore() throws IOException {
+    void clearRestore() {
         restoreMarker.clearRestore();
-        sync();
     }
 
     /** Without the log that named its three voters, a configuration of five does not tell which ones they were. */

@@ -112,15 +112,11 @@ public final class AssignedRepairPeers implements RepairPeers {
                 : topic.config().mayHaveExpiredRecords() || offset <= state.minLogStartOffset();
     }
 
+    /** A follower cannot rely on its ISR membership, because its metadata can be stale. */
     @Override
     public boolean mayLackCompactedCopy(PartitionId partitionId) {
         Topic topic = controller.getImage().findTopic(partitionId.topicId());
-        PartitionState state = controller.getImage().findPartition(partitionId);
-        return topic != null
-                && topic.isInternal()
-                && state != null
-                && replicas.findLeader(partitionId) == null
-                && state.isr().stream().noneMatch(member -> member.equals(controller.getIdentity()));
+        return topic != null && topic.isInternal() && replicas.findLeader(partitionId) == null;
     }
 
     /** R8: a log that has lost data may have held any batch. Only a registration shows whether the disk is an old one. */

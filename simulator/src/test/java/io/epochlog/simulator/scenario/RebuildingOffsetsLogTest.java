@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.simulator.SimulatedCluster;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -178,6 +180,28 @@ final class RebuildingOffsetsLogTest {
                 .isGreaterThan(getLog(staleId).getLogStartOffset());
     }
 
+    /** Without the controllers, the follower does not learn that it has left the ISR. */
+    @Test
+    void followerWithStaleMetadataMarksItsLogAfterDeletingADamagedPrefix() {
+        for (int commitCount = 0; commitCount < 4; commitCount++) {
+            assertThat(client.commitGroupOffset(7)).isEqualTo("committed");
+        }
+        restartStaleReplica();
+        restartStaleReplica();
+        scenario.partitionNode(staleId, SimulatedCluster.CONTROLLER_IDS);
+        scenario.partitionNode(staleId, List.of(leaderId));
+        scenario.waitUntil(() -> getState().isr().size() == 2);
+        compactPastOffset(getLog(staleId).getLogEndOffset());
+        scenario.runForMs(30_000);
+
+        DamageTest.flipBit(scenario, staleId, partitionId, 1);
+        getLog(staleId).readStored(1, 2, 1, ReadPriority.CONSUMER, _ -> {});
+        scenario.waitUntil(() -> getLog(staleId).getLogStartOffset() > 0);
+
+        assertThat(getLog(staleId).getLogStartOffset()).isEqualTo(2);
+        assertThat(getLog(staleId).getHighWatermark()).isEqualTo(2);
+    }
+
     private void restartStaleReplica() {
         scenario.getNode(staleId).kill();
         scenario.startBrokers(staleId);
@@ -187,6 +211,10 @@ final class RebuildingOffsetsLogTest {
     private void compactWithoutStaleReplica() {
         long endOffset = getLog(staleId).getLogEndOffset();
         scenario.getNode(staleId).kill();
+        compactPastOffset(endOffset);
+    }
+
+    private void compactPastOffset(long endOffset) {
         while (getLog(leaderId).getLogStartOffset() <= endOffset) {
             assertThat(client.commitGroupOffset(8)).isEqualTo("committed");
         }
