@@ -12,9 +12,8 @@
 **Fix** of the second case, which seed 385 also showed in the test suite. A leader clears its marker once it may act, before it writes its first entry. It needs no
 less evidence than before, and a copy of those files is still recognized by their creation time. Seed 385 passes with it.
 
-**Withdrawn.** A further sync would also cover a power loss between the entry's sync and the marker's replacement. It had no test, and changed the schedule of every
-seed, so that 385 no longer tested this fix. With it, seeds 553 and 1763 of the test suite failed, by two open issues that it does not touch: the
-[missing digest](bug-conflict-after-segment-drop.md) and the follower that restarts at feature version 1. Withdrawing it fixes neither.
+By reading, a power loss between the sync of that entry and the replacement of the marker still needs the second recovery. A further sync for it was written, and
+withdrawn without a test.
 
 **Not fixed** for the first case. A shorter interval only shortens the wait, and a leader must last 10 s to log why it waits if all controllers are restored.
 

@@ -202,7 +202,8 @@ public final class ControllerNode {
         long nowMs = runtime.loop().getMonotonicMs();
         if (reason == null) {
             active = true;
-            // R16: a restart can commit the first entry, after which a recovered log no longer counts as just recovered.
+            // R16: a restart can commit the first entry, after which a recovered log no longer counts as just
+            // recovered.
             log.clearRestore();
             controller.writeFirstEntry(!guard.isConfirmed(), () -> announceActivation(controller));
         } else if (active) {

@@ -1,12 +1,12 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.Topic;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -206,8 +206,13 @@ final class RecoveryElections {
      * A stale offsets log returns groups to earlier commits, whereas an incomplete or empty one has no commit for some. Such a log
      * is a candidate only if every replica has reported one.
      */
-    private static List<Report> listForcedCandidates(PartitionState partition, List<Report> validReports, boolean isOffsetsLog) {
-        if (validReports.stream().noneMatch(report -> report.incomplete() || (isOffsetsLog && report.logLost() && report.position().offset() == 0))) {
+    private static List<Report> listForcedCandidates(
+            PartitionState partition, List<Report> validReports, boolean isOffsetsLog) {
+        if (validReports.stream()
+                .noneMatch(report -> report.incomplete()
+                        || (isOffsetsLog
+                                && report.logLost()
+                                && report.position().offset() == 0))) {
             return validReports;
         }
         List<Report> completeReports = validReports.stream()

@@ -25,11 +25,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class LeaderlessPartitionTest {
     private static final List<Integer> FAILED_BROKER_IDS = List.of(2, 3, 4);
 
+    /** The default {@code retry.backoff.ms}, less its jitter. */
+    private static final long MIN_BACKOFF_NANOS = 80_000_000;
+
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture(ClusterSpec.DEFAULTS.withBrokerCount(5));
 
+    /** A consumer that validates its position depends on these refreshes, and requests none itself. */
     @Test
-    void refreshesMetadataOnlyWhileItUsesThatPartition() throws Exception {
+    void refreshesMetadataWithBackoffUntilThePartitionHasALeader() throws Exception {
         LocalCluster cluster = fixture.getCluster();
         StockClients clients = new StockClients(cluster.getNode(0).getKafkaAddress());
         try (Admin admin = clients.createAdmin()) {
@@ -44,9 +48,13 @@ class LeaderlessPartitionTest {
         }
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of())) {
             producer.send(new ProducerRecord<>("events", 0, "key", "value")).get();
+            long startNanos = System.nanoTime();
+            long initialCount = countMetadataResponses();
+            assertThat(Polling.waitUntil(StockClients.TIMEOUT, () -> countMetadataResponses() >= initialCount + 3))
+                    .isTrue();
             long responseCount = countMetadataResponses();
-            Thread.sleep(3_000);
-            assertThat(countMetadataResponses()).isEqualTo(responseCount);
+            assertThat(responseCount - initialCount)
+                    .isLessThanOrEqualTo(1 + (System.nanoTime() - startNanos) / MIN_BACKOFF_NANOS);
 
             Future<RecordMetadata> result = producer.send(new ProducerRecord<>("events", 1, "key", "value"));
             FAILED_BROKER_IDS.forEach(cluster::startNode);

@@ -1,7 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.storage.ReadPriority;
-import io.epochlog.simulator.SimulatedCluster;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +8,9 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
@@ -195,6 +195,8 @@ final class RebuildingOffsetsLogTest {
         scenario.runForMs(30_000);
 
         DamageTest.flipBit(scenario, staleId, partitionId, 1);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.partitionNode(staleId, SimulatedCluster.CONTROLLER_IDS);
         getLog(staleId).readStored(1, 2, 1, ReadPriority.CONSUMER, _ -> {});
         scenario.waitUntil(() -> getLog(staleId).getLogStartOffset() > 0);
 
