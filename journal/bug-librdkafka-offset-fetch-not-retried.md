@@ -13,5 +13,6 @@ partitions in a stable group, and read nothing for the 340 s that it was watched
 none with the fix.
 
 **Cost.** One reconnect. A librdkafka admin client that names partitions gets a transport error in place of NOT_COORDINATOR.
+A tester saw that last for 40 s after a drain; on 0.3.2, confluent-kafka crashed in the same call.
 
 **Remainder.** By its source, the client also drops the retry if its assignment changed while the request was in flight. That was not reproduced.
