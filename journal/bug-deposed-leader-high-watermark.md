@@ -22,8 +22,15 @@ The controller also failed a running leader at once if its peer port refused con
 after the last heartbeat unless it has seen the process's FIN (`leaderWhoseFirewallRejectsTheControllersReportsNoEndOfTheLog`). A draining leader
 confirms every Fetch (`leaderThatIsCutOffAsItAnnouncesItsStopReportsNoEndOfTheLog`). That costs up to 800 ms where the active controller missed the
 FIN, and one round trip for each Fetch during a drain.
+With 600 partitions on one draining leader and about 1,000 records/s, the median latency from producer to consumer settled at 18 ms on both 0.3.2 and 0.3.3.
+In the 4 s after a follower was paused, it was 97 ms on 0.3.2 and 280 ms on 0.3.3 (one run each, the whole cluster on four cores of a shared machine).
 
 Still open: that attempt fails for a TCP proxy that stops, which sends the same FIN as an exit. `leaderWhosePeerProxyStopsReportsNoEndOfTheLog` and its
 scripted form `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` are expected to fail.
 Two exact fixes were rejected by reading, and not built. Waiting 800 ms for every failed leader doubles the stall of each kill.
 Confirming every Fetch adds a round trip to all reads, and 200 ms while any follower is slow.
+
+Also open, found on real processes by an independent tester (a model): the registration of another process with the leader's `node.id` skips the delay.
+If a firewall rejects the controller's probe, `RegistrationHandler` takes the running leader for ended. A successor acknowledged a record after 200 to 400 ms,
+and the old leader then stated the earlier high watermark. No record is lost. No fix was attempted; the registration could wait while
+`FailureDetector.mayAnswerAsLeader` holds. `leaderWhoseNodeIdAnotherProcessRegistersReportsNoEndOfTheLog` is expected to fail.

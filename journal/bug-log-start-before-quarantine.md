@@ -13,3 +13,8 @@ It also applied the log start before it downloaded a snapshot's producer file.
 **Test.** `PrunedEpochScenarioTest.diskOlderThanTheHistoryIsRebuilt`, with a delayed snapshot. The change to the download has no test of its own.
 
 **Cost.** Such a follower frees no space before its snapshot.
+
+**Still open.** An independent tester (a model) found a second cost on real processes: the quarantine copy ignores the disk reserve. A restored log of 400 MB
+with 300 MiB free filled the disk, and the broker stayed out of every ISR, where 0.3.2 deleted the records and rejoined. No record is lost. By reading,
+[an unassigned replica's tail](leads-replication.md) can do the same. The fix above stays, because those records can be the only copy. No fix of this cost was attempted;
+a copy could start only if it fits above the reserve. `PrunedEpochScenarioTest.quarantineLargerThanTheFreeSpaceBlocksNoOtherPartition` is expected to fail.

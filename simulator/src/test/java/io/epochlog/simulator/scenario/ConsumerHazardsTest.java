@@ -6,18 +6,29 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.PartitionLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -220,6 +231,13 @@ final class ConsumerHazardsTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void leaderWhoseNodeIdAnotherProcessRegistersReportsNoEndOfTheLog() {
+        assertThat(Scenario.runSetUp(ConsumerHazardsTest::fetchAfterReplacementRegisters))
+                .isNotEqualTo("offsets=[]");
+    }
+
+    @Test
     void leaderThatIsCutOffAsItAnnouncesItsStopReportsNoEndOfTheLog() {
         ClusterScenario scenario = new ClusterScenario();
         scenario.commitRecords(A, 10);
@@ -268,6 +286,53 @@ final class ConsumerHazardsTest {
         scenario.awaitLeader(2, B);
         scenario.commitRecords(B, 1);
         return scenario.connectClient(A).fetchRecords(10, -1);
+    }
+
+    /** The simulator has one process per node, so the replacement's connection comes from node A, and is exempt from the fault. */
+    private static String fetchAfterReplacementRegisters() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 10);
+        long incarnation = Objects.requireNonNull(scenario.getState().leader()).incarnation();
+        scenario.partitionNode(A, List.of(B, C));
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                nodeId -> scenario.simulation.getNetwork().blackholeConnections(A, nodeId));
+        PeerConnection connection = connectToActiveController(scenario);
+        scenario.runForMs(10);
+        SimulatedCluster.CONTROLLER_IDS.forEach(
+                nodeId -> scenario.simulation.getNetwork().refuseConnections(A, nodeId));
+
+        Endpoint endpoint = new Endpoint("replacement", 9093);
+        BrokerMessage registration = new BrokerMessage.Register(
+                new UUID(2, 1),
+                1,
+                incarnation,
+                new BrokerProfile(endpoint, endpoint, "", endpoint.host()),
+                new DiskReport(null, new UUID(2, 2), new WalPosition(0, 0), 0, false, List.of()));
+        scenario.getBroker(A)
+                .runtime()
+                .loop()
+                .repeatEveryMs(100, () -> connection.sendMessage(BrokerMessage.CODEC, registration));
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 1);
+        return scenario.connectClient(A).fetchRecords(10, -1);
+    }
+
+    private static PeerConnection connectToActiveController(ClusterScenario scenario) {
+        PeerListener listener = new PeerListener() {
+            @Override
+            public void handleMessage(ByteBuffer message) {}
+
+            @Override
+            public void handleClose(CloseReason reason) {}
+        };
+        return scenario.getBroker(A)
+                .runtime()
+                .network()
+                .connect(
+                        scenario.cluster.findActiveControllerId(),
+                        new Endpoint("controller", 9093),
+                        PeerService.CONTROL,
+                        listener);
     }
 
     private static ScriptedScenario startUncommittedEpoch(long highWatermark) {

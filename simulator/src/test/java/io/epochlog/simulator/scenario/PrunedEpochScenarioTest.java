@@ -3,6 +3,7 @@ package io.epochlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.ControllerSettings;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,6 +155,18 @@ final class PrunedEpochScenarioTest {
 
         assertThat(scenario.readBatches(C)).isNotEmpty().isEqualTo(scenario.readBatches(A));
         assertThat(scenario.listQuarantinedRanges(C)).isEqualTo(hasRecoveryElection ? List.of("[0,3)") : List.of());
+    }
+
+    @Test
+    void restoredLogLargerThanTheFreeSpaceBlocksNoOtherPartition() {
+        assertThat(listOtherIsrAfterRestoringLargeLog(false)).contains(C);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void quarantineLargerThanTheFreeSpaceBlocksNoOtherPartition() {
+        assertThat(Scenario.runSetUp(() -> listOtherIsrAfterRestoringLargeLog(true)))
+                .contains(C);
     }
 
     @Test
@@ -328,6 +342,44 @@ final class PrunedEpochScenarioTest {
         scenario.runForMs(10_000);
 
         assertThat(scenario.findLog(C, new PartitionId(topicId, 0))).isNull();
+    }
+
+    /** Returns the ISR of partition 1 after C restarts with a log of partition 0 that has only pruned epochs and exceeds its free space. */
+    private List<Integer> listOtherIsrAfterRestoringLargeLog(boolean hasRecoveryElection) {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C), List.of(Scenario.D, 4, C)));
+        long freeBytes = 3 * NodeSettings.FIXED_LEADERS.storage().diskReserveBytes();
+        int batchBytes = KafkaTestClient.createBatch(1, 0, 50).sizeInBytes();
+        for (long logBytes = 0; logBytes < 2 * freeBytes; logBytes += batchBytes) {
+            scenario.commitRecords(A, 50);
+        }
+        scenario.runForMs(1_000);
+        scenario.getNode(C).kill();
+        SimulatedDisk disk = scenario.getNode(C).getDisk();
+        SimulatedDisk.Snapshot oldDisk = disk.captureSnapshot();
+        scenario.recoverBrokers(C);
+        runEpochs(A, EPOCH_COUNT);
+        pruneHistory(A);
+        // The checkpoint after this deletion persists the pruned history.
+        pruneHistory(A);
+        if (hasRecoveryElection) {
+            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+            scenario.recoverBrokers(A, B, C);
+        }
+        assertThat(scenario.connectClient(Scenario.D).produceBatch(1, KafkaTestClient.createBatch(1, 0, 1)))
+                .startsWith("offset=");
+
+        scenario.getNode(C).kill();
+        disk.restoreSnapshot(oldDisk);
+        disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+        scenario.startBrokers(C);
+        scenario.runForMs(5_000);
+        scenario.connectClient(Scenario.D).sendProduce(1, KafkaTestClient.createBatch(2, 0, 1));
+        scenario.runForMs(Scenario.TIMEOUT_MS);
+        return Objects.requireNonNull(scenario.getImage().findPartition(new PartitionId(Scenario.TOPIC_ID, 1)))
+                .isr()
+                .stream()
+                .map(BrokerIncarnation::brokerId)
+                .toList();
     }
 
     /** Requires that all replicas are down. Returns once broker A has deleted its log. */
