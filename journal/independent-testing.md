@@ -78,6 +78,20 @@ That tester also read 3a4e322a, and found its checks as strict or stricter. It f
 
 They judged the tests that those fixes had changed as strict as before. Earlier, another tester had found nothing in 10678609 and 33047a4d.
 
+## On the fixes of 0.3.3
+
+| Fixes | Regressions | Missed cases | Not tested |
+|---|---|---|---|
+| Replication and producers | 0 | 2, fixed | Throttled disks; power loss |
+| Storage and clocks | 2: one fixed, and one [undone](bug-full-follower-reserve.md) | 1, fixed | A full leader's large snapshot; restarts with many extents |
+| Groups and clients | 2, fixed | 0 | Custom assignors other than Streams' |
+| Controller and commands | 0 | 2, fixed | Racks; a rebalance at the replica limit |
+| Failure detection; upgrade from and rollback to 0.3.2 | 0 | 1, open | |
+| The follow-ups | 1, [kept](bug-log-start-before-quarantine.md), since the old bug deleted records without quarantine | 0 | |
+
+7886cdaf, which only names a remedy, had no tester. Eight of their nine runs of the inherited history checker failed, as on 0.3.2, and only for `INVALID_RECORD`. Every case
+that was examined was a repeated batch in a topic with deletion, which docs/producers.md allows and the promises of 0.2.0 did not.
+
 ## Open leads
 
 The `leads-*.md` files have the results of earlier leads.
@@ -91,3 +105,5 @@ The `leads-*.md` files have the results of earlier leads.
 - Once each: a librdkafka producer stalled for 10 s after `cluster recover`; one with a short timeout ended with "Unable to reconstruct MessageSet".
 - kafka-python's admin client keeps failing after the broker with the lowest ID restarts, probably by a bug of its own.
 - By reading: a static member that misses a rebalance has an old subscription, so its partitions may not count as retained after a topic's recreation.
+- By reading: a follower's log that spans a recovery election, and whose epochs are pruned, may still receive the log start before its quarantine.
+- Once on 0.3.2: a kill lost a repair's WAL entry, a forced election chose that damaged offsets replica, and the partition did not recover within 60 s.
