@@ -15,7 +15,9 @@ the entry, and keep the higher value.
 
 An independent tester (a model) then lost every commit when all live replicas were empty. An offsets log that is empty after a loss of data now counts as
 incomplete too (`RecoveryElectionTest.forcedElectionOfEmptiedOffsetsLogNeedsANamedBroker`). The first fix of B exempted ISR members, and the same tester lost 52 of 101
-commits through a follower whose metadata was stale (`RebuildingOffsetsLogTest.followerWithStaleMetadataMarksItsLogAfterDeletingADamagedPrefix`).
+commits through a follower whose metadata was stale (`RebuildingOffsetsLogTest.followerWithStaleMetadataMarksItsLogAfterDeletingADamagedPrefix`). Marking every follower then let a
+forced election prefer a stale replica to a true ISR member, as another tester showed. The controller now ignores the mark of a credible member
+(`RecoveryElectionTest.forcedElectionElectsCredibleLogDespiteIncompleteFlag`).
 
 **Rejected** for B. Emptying the log deletes intact commits. A mark in memory does not survive a restart.
 

@@ -190,9 +190,7 @@ final class RecoveryElections {
                     "only " + validReports.size() + " of the live replicas " + liveReplicas
                             + " have reported a position; retry, or name a broker");
         } else {
-            Topic topic = batch.getImage().findTopic(partitionId.topicId());
-            boolean isOffsetsLog = topic != null && topic.isInternal();
-            leader = selectHighest(batch, partition, listForcedCandidates(partition, validReports, isOffsetsLog));
+            leader = selectHighest(batch, partition, listForcedCandidates(batch, partitionId, validReports));
         }
         batch.addCommitCallback(() -> LOG.warn(
                 "Forced the election of {} on partition={} with reports={}; committed records may be lost",
@@ -204,10 +202,13 @@ final class RecoveryElections {
 
     /**
      * A stale offsets log returns groups to earlier commits, whereas an incomplete or empty one has no commit for some. Such a log
-     * is a candidate only if every replica has reported one.
+     * is a candidate only if every replica has reported one. A credible log has every committed record, so it is complete.
      */
     private static List<Report> listForcedCandidates(
-            PartitionState partition, List<Report> validReports, boolean isOffsetsLog) {
+            WriteBatch batch, PartitionId partitionId, List<Report> validReports) {
+        PartitionState partition = batch.getPartition(partitionId);
+        Topic topic = batch.getImage().findTopic(partitionId.topicId());
+        boolean isOffsetsLog = topic != null && topic.isInternal();
         if (validReports.stream()
                 .noneMatch(report -> report.incomplete()
                         || (isOffsetsLog
@@ -216,7 +217,13 @@ final class RecoveryElections {
             return validReports;
         }
         List<Report> completeReports = validReports.stream()
-                .filter(report -> !report.incomplete() && report.position().offset() > 0)
+                .filter(report -> report.position().offset() > 0)
+                .filter(report -> !report.incomplete()
+                        || Credibility.isCredible(
+                                batch.getState(),
+                                partitionId,
+                                partition,
+                                report.sender().brokerId()))
                 .toList();
         if (!completeReports.isEmpty()) {
             return completeReports;

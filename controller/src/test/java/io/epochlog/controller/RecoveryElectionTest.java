@@ -373,6 +373,19 @@ class RecoveryElectionTest {
         assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
     }
 
+    @Test
+    void forcedElectionElectsCredibleLogDespiteIncompleteFlag() {
+        cluster.cutPower(1, 2, 3);
+        cluster.getBroker(2).reportsIncompleteLogs = true;
+        restartBroker(2, 0, 200);
+        cluster.getBroker(3).damagedPartitions = List.of(partitionId);
+        restartBroker(3, 0, 40);
+        assertStaysOffline();
+
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(2);
+    }
+
     private void restartWithIncompleteLog(int brokerId, long offset) {
         cluster.getBroker(brokerId).wipeDisk();
         cluster.getBroker(brokerId).reportsIncompleteLogs = true;

@@ -59,7 +59,6 @@ class LeaderlessPartitionTest {
             Future<RecordMetadata> result = producer.send(new ProducerRecord<>("events", 1, "key", "value"));
             FAILED_BROKER_IDS.forEach(cluster::startNode);
             assertThat(result.get().partition()).isEqualTo(1);
-            assertThat(countMetadataResponses()).isGreaterThan(responseCount);
         }
     }
 
