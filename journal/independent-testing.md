@@ -88,9 +88,28 @@ They judged the tests that those fixes had changed as strict as before. Earlier,
 | Controller and commands | 0 | 2, fixed | Racks; a rebalance at the replica limit |
 | Failure detection; upgrade from and rollback to 0.3.2 | 0 | 1, open | |
 | The follow-ups | 1, [kept](bug-log-start-before-quarantine.md), since the old bug deleted records without quarantine | 0 | |
+| Restore markers and incomplete offsets logs | 1, fixed in 1e1a8e75 | 0 | Real power loss; five controllers |
 
 7886cdaf, which only names a remedy, had no tester. Eight of their nine runs of the inherited history checker failed, as on 0.3.2, and only for `INVALID_RECORD`. Every case
 that was examined was a repeated batch in a topic with deletion, which docs/producers.md allows and the promises of 0.2.0 did not.
+
+## On 6737db46, the code of 0.3.3 without 1e1a8e75
+
+Six histories with 788,000 records, two of them on 30 brokers, had no lost, duplicated, reordered or skipped record. Five passed; one timed out in its clean-up, and its record
+then passed the checker. All 61 planted errors were caught.
+
+| Fault on 30 brokers, with saturated cores | Longest stall |
+|---|---|
+| A leader of 451 partitions killed | 2.6 s |
+| A crash during truncation | 3.6 s |
+| A flaky network for 2 to 3 s, and for 8 s | 4.1 s and 10.0 s |
+
+The flaky network moved leadership only once in 2 s, so it did not reach the brief's rate; on 0.3.2 it had moved two to four times. The checkers exempt, or do not bound, what
+else the tester saw: classic groups stalled for up to 149 s under continuous faults, one decrease of the earliest offset, three incomplete listings, and 536 refused sends.
+The tester matched them to known issues and documented refusals. Power loss, full disks, recovery, forced elections and security were not part of these histories.
+
+Of the 128 scripts that showed the bugs of 0.2.0, 119 passed in one run. N10, N11 and [D16 with kafka-python](bug-static-member-inherits-outdated-assignment.md) failed.
+Six ended without a verdict. Adapted copies of three of those (D33, D34, N1) pass, and fail on 0.2.0.
 
 ## Open leads
 
