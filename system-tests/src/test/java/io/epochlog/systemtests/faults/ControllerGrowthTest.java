@@ -15,6 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** A power cut that one controller does not survive, before and after the quorum grows from three to five. */
 @Tag("long")
 @Tag("timed")
+@Tag("exclusive")
 class ControllerGrowthTest {
     private static final int DEAD_CONTROLLER_ID = 1000;
     private static final int DEAD_BROKER_ID = 0;
