@@ -30,7 +30,4 @@ scripted form `leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog` are exp
 Two exact fixes were rejected by reading, and not built. Waiting 800 ms for every failed leader doubles the stall of each kill.
 Confirming every Fetch adds a round trip to all reads, and 200 ms while any follower is slow.
 
-Also open, found on real processes by an independent tester (a model): the registration of another process with the leader's `node.id` skips the delay.
-If a firewall rejects the controller's probe, `RegistrationHandler` takes the running leader for ended. A successor acknowledged a record after 200 to 400 ms,
-and the old leader then stated the earlier high watermark. No record is lost. No fix was attempted; the registration could wait while
-`FailureDetector.mayAnswerAsLeader` holds. `leaderWhoseNodeIdAnotherProcessRegistersReportsNoEndOfTheLog` is expected to fail.
+The registration of another process with the leader's `node.id` skipped the delay, which is [fixed](bug-replacement-registration.md).

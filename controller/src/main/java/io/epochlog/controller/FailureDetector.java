@@ -172,7 +172,7 @@ final class FailureDetector {
         long graceMs = observedMs < graceEndMs ? settings.graceMs() : 0;
         if (health.stopping) {
             return "it is stopping";
-        } else if (health.ended && !mayAnswerAsLeader(broker, health)) {
+        } else if (health.ended && !mayAnswerAsLeader(broker)) {
             return "its process has ended";
         } else if (observedMs - health.lastHeardMs > settings.sessionTimeoutMs() + graceMs) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
@@ -202,8 +202,12 @@ final class FailureDetector {
     }
 
     /** R10: a running broker answers Fetch by its last confirmation, even if a firewall refuses the controller's connections. */
-    private boolean mayAnswerAsLeader(BrokerState broker, Health health) {
-        return observedMs - health.lastHeardMs <= ControllerChannel.RECENT_CONFIRMATION_MS + settings.tickIntervalMs()
+    boolean mayAnswerAsLeader(BrokerState broker) {
+        Health health = findHealth(broker);
+        return health != null
+                && broker.live()
+                && observedMs - health.lastHeardMs
+                        <= ControllerChannel.RECENT_CONFIRMATION_MS + settings.tickIntervalMs()
                 && !hasExited(broker);
     }
 
@@ -244,7 +248,7 @@ final class FailureDetector {
     /** Returns whether the registered process may still run, so that another must not replace it yet. */
     boolean mayBeRunning(BrokerState broker) {
         Health health = findHealth(broker);
-        return health == null || (!health.ended && (broker.live() || !isSilent(health)));
+        return health == null || (!health.ended && (broker.live() || !isSilent(health))) || mayAnswerAsLeader(broker);
     }
 
     boolean isHeardAfter(BrokerState broker, long timeMs) {

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * Decides whether the process on one connection may register. Confined to the state thread.
  *
  * <p>A new process replaces one that may be running only after a probe of the old peer endpoint shows that it has ended,
- * or after it has timed out. A restart answers that probe itself, and so registers within one round trip.
+ * or after it has timed out. A firewall can cause the same probe result, so unless the exit was observed, the old process's
+ * last confirmation must expire too (R10). The new process repeats its request until then.
  */
 final class RegistrationHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RegistrationHandler.class);
@@ -73,6 +74,8 @@ final class RegistrationHandler {
             busy = false;
             if (result == ProcessProbe.Result.ENDED) {
                 detector.recordEnded(current);
+            }
+            if (result == ProcessProbe.Result.ENDED && !detector.mayAnswerAsLeader(current)) {
                 handleRegister(message);
             } else if (result == ProcessProbe.Result.RUNNING
                     || detector.isHeardAfter(current, challengeStartMs + timeoutMs)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.controller.client.RegistrationException;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.testkit.AliasedNetwork;
 import java.util.List;
@@ -17,18 +18,29 @@ class RegistrationTest {
     private final TestBroker broker = cluster.getBroker(1);
 
     @Test
-    void registersAtOnceAfterKillPowerLossAndWipe() {
-        List<Runnable> faults = List.of(broker.node::kill, broker.node::losePower, () -> {
-            broker.node.losePower();
-            broker.wipeDisk();
-        });
-        for (Runnable fault : faults) {
-            long incarnation = broker.getIdentity().incarnation();
-            fault.run();
-            broker.startProcess();
-            assertThat(cluster.waitUntil(() -> broker.getIdentity() != null)).isLessThan(50);
-            assertThat(broker.getIdentity().incarnation()).isEqualTo(incarnation + 1);
-        }
+    void registersAtOnceAfterKillAndWipe() {
+        broker.node.kill();
+        assertThat(measureRegistrationMs()).isLessThan(50);
+
+        cluster.runForMs(50);
+        broker.node.kill();
+        broker.wipeDisk();
+        assertThat(measureRegistrationMs()).isLessThan(50);
+        assertThat(cluster.getControllerCount("controller_disk_losses_total")).isEqualTo(1);
+    }
+
+    /** A power loss sends no FIN, so it cannot be distinguished from a running process whose address has moved. */
+    @Test
+    void registersAfterPowerLossOnceTheLastConfirmationHasExpired() {
+        broker.node.kill();
+        measureRegistrationMs();
+        broker.node.losePower();
+        assertThat(measureRegistrationMs()).isBetween(ControllerChannel.RECENT_CONFIRMATION_MS, 1_050L);
+
+        broker.node.losePower();
+        broker.wipeDisk();
+        cluster.runForMs(ControllerChannel.RECENT_CONFIRMATION_MS + 100);
+        assertThat(measureRegistrationMs()).isLessThan(50);
         assertThat(cluster.getControllerCount("controller_disk_losses_total")).isEqualTo(1);
     }
 
@@ -128,6 +140,14 @@ class RegistrationTest {
         assertThat(broker.getIdentity()).isNull();
         assertThat(broker.updates).isEmpty();
         assertThat(cluster.getImage().findBroker(1).identity().incarnation()).isEqualTo(1);
+    }
+
+    private long measureRegistrationMs() {
+        long incarnation = cluster.getImage().findBroker(1).identity().incarnation();
+        broker.startProcess();
+        long elapsedMs = cluster.waitUntil(() -> broker.getIdentity() != null);
+        assertThat(broker.getIdentity().incarnation()).isEqualTo(incarnation + 1);
+        return elapsedMs;
     }
 
     private void assertFatalError(String expectedMessage) {

@@ -231,7 +231,6 @@ final class ConsumerHazardsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void leaderWhoseNodeIdAnotherProcessRegistersReportsNoEndOfTheLog() {
         assertThat(Scenario.runSetUp(ConsumerHazardsTest::fetchAfterReplacementRegisters))
                 .isNotEqualTo("offsets=[]");
