@@ -2,6 +2,7 @@ package io.epochlog.controller;
 
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -91,6 +92,7 @@ final class RecoveryElections {
             List<Report> candidates = validReports.stream()
                     .filter(report ->
                             !report.incomplete() || isEvidence(batch.getState(), partitionId, partition, report))
+                    .filter(report -> !mayFollowLostForcedElection(partition, report, validReports))
                     .toList();
             completeElection(batch, partitionId, selectHighest(batch, partition, candidates), ElectionKind.RECOVERY);
         }
@@ -102,6 +104,26 @@ final class RecoveryElections {
         return Credibility.isCredible(
                         state, partitionId, partition, report.sender().brokerId())
                 || (partition.hasRecoveredMember() && !report.logLost());
+    }
+
+    /**
+     * R16: an election that is forced while one broker runs is lost with that broker's image. Its log then has the highest epoch but
+     * lacks committed records, and would lead without an offset gap. If all other logs are intact and none has that epoch, the
+     * epoch committed nothing, and the highest of them is complete. Two must be longer: a log from a backup passes as intact, and
+     * one longer log is usual after a clean election.
+     */
+    private static boolean mayFollowLostForcedElection(PartitionState partition, Report report, List<Report> validReports) {
+        LogPosition position = report.position();
+        LineageEntry lastStart = partition.lastStart();
+        if (!partition.hasRecoveredMember()
+                || position.epoch() <= Math.max(partition.lastForcedEpoch(), lastStart == null ? -1 : lastStart.epoch())) {
+            return false;
+        }
+        List<Report> olderEpochReports = validReports.stream()
+                .filter(other -> !other.logLost() && other.position().epoch() < position.epoch())
+                .toList();
+        return olderEpochReports.size() == partition.getCombinedReplicas().size() - 1
+                && olderEpochReports.stream().filter(other -> other.position().offset() > position.offset()).count() >= 2;
     }
 
     /** R8: every replica has reported and one report is credible, or the second credible report is old enough. */
