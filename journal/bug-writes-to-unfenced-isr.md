@@ -19,6 +19,8 @@ therefore still succeeded on real processes. Now the process must also have clos
 `refusesForcedElectionIfFirewallResetsAndRejectsConnections`, `TcpPeerNetworkTest.reportsEndOfStreamAfterFinButNotAfterReset`). That costs one
 connection per controller and broker, and a `broker declare-lost` if the active controller did not see the exit.
 
+A replacement's registration also [passed for a fence](bug-replacement-fenced-running-isr.md).
+
 A TCP proxy on the peer port that stops sends the same FIN and refusals as the exit of its broker, and the ISR behind it sees the same as after the
 loss of all controllers, in which it must keep serving. `refusesDeletionIfProxyOfRunningMembersHasStopped` is expected to fail. The only fix left is to
 require `broker declare-lost` before every forced election, which breaks the released runbook and Kafka's unclean ElectLeaders.

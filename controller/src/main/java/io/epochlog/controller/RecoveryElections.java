@@ -112,18 +112,23 @@ final class RecoveryElections {
      * epoch committed nothing, and the highest of them is complete. Two must be longer: a log from a backup passes as intact, and
      * one longer log is usual after a clean election.
      */
-    private static boolean mayFollowLostForcedElection(PartitionState partition, Report report, List<Report> validReports) {
+    private static boolean mayFollowLostForcedElection(
+            PartitionState partition, Report report, List<Report> validReports) {
         LogPosition position = report.position();
         LineageEntry lastStart = partition.lastStart();
         if (!partition.hasRecoveredMember()
-                || position.epoch() <= Math.max(partition.lastForcedEpoch(), lastStart == null ? -1 : lastStart.epoch())) {
+                || position.epoch()
+                        <= Math.max(partition.lastForcedEpoch(), lastStart == null ? -1 : lastStart.epoch())) {
             return false;
         }
         List<Report> olderEpochReports = validReports.stream()
                 .filter(other -> !other.logLost() && other.position().epoch() < position.epoch())
                 .toList();
         return olderEpochReports.size() == partition.getCombinedReplicas().size() - 1
-                && olderEpochReports.stream().filter(other -> other.position().offset() > position.offset()).count() >= 2;
+                && olderEpochReports.stream()
+                                .filter(other -> other.position().offset() > position.offset())
+                                .count()
+                        >= 2;
     }
 
     /** R8: every replica has reported and one report is credible, or the second credible report is old enough. */

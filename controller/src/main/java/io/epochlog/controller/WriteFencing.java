@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord.PutPendingDeletion;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -175,9 +176,23 @@ final class WriteFencing {
         }
         Set<Integer> informedIds = listInformedIds(state, changeIndex);
         return isrs.stream()
-                .filter(isr -> isr.stream()
-                        .noneMatch(member -> informedIds.contains(member.brokerId()) || hasEnded(state, member)))
+                .map(isr -> isr.stream()
+                        .filter(member -> !isDiskReplaced(state, member))
+                        .toList())
+                .filter(isr -> !isr.isEmpty()
+                        && isr.stream()
+                                .noneMatch(
+                                        member -> informedIds.contains(member.brokerId()) || hasEnded(state, member)))
                 .toList();
+    }
+
+    /**
+     * A successor on another disk does not show that {@code member} has ended, so the other members decide. An ISR whose disks
+     * were all replaced counts as fenced, because none of its members can be declared lost any more.
+     */
+    private static boolean isDiskReplaced(ControllerState state, BrokerIncarnation member) {
+        BrokerEvidence evidence = state.findEvidence(member.brokerId());
+        return evidence != null && evidence.losses().diskIncarnation() > member.incarnation();
     }
 
     /** A refused connection alone shows nothing, because a firewall can reject those to a running process. */

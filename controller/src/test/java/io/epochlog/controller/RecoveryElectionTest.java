@@ -334,6 +334,8 @@ class RecoveryElectionTest {
             restartWithIncompleteLog(2, 201);
         }
         assertStaysOffline();
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.TIMED_OUT);
+        declareLost(3);
         assertThat(forceElection(-1)).isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);
 
         cluster.getBroker(3).damagedPartitions = List.of(partitionId);
@@ -365,6 +367,8 @@ class RecoveryElectionTest {
         cluster.getBroker(3).wipeDisk();
         cluster.startBrokers(2, 3);
         assertStaysOffline();
+        assertThat(forceElection(-1)).isEqualTo(ControllerError.TIMED_OUT);
+        declareLost(1);
 
         assertThat(cluster.getError(new ControllerRequest.ForceElection(offsetsId, -1)))
                 .isEqualTo(ControllerError.NO_ELIGIBLE_LEADER);

@@ -6,6 +6,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.testkit.AliasedNetwork;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -92,6 +93,32 @@ class WriteFencingTest {
 
         assertRefused(new ControllerRequest.ForceElection(partitionId, 3), "[1, 2]");
         assertRefused(deletion, "[1, 2]");
+    }
+
+    @Test
+    void replacementOnAnotherDirectoryDoesNotFenceAnIsolatedMember() {
+        cluster.killBrokers(3);
+        cluster.waitUntil(() -> cluster.listIsrIds(partitionId).equals(List.of(1, 2)));
+        isolateBrokers(1, 2);
+        cluster.startBrokers(3, 1 + AliasedNetwork.DUPLICATE_OFFSET);
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == -1);
+        ControllerRequest election = new ControllerRequest.ForceElection(partitionId, 3);
+
+        assertRefused(election, "[2]");
+        assertRefused(deletion, "[2]");
+
+        cluster.sendRequest(
+                new ControllerRequest.DeclareLost(cluster.getBroker(2).getIdentity()));
+        assertThat(cluster.getError(election)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void refusesDeletionIfEveryRunningMemberHasAReplacement() {
+        isolateBrokers(1, 2, 3);
+        List.of(1, 2, 3).forEach(brokerId -> cluster.startBrokers(brokerId + AliasedNetwork.DUPLICATE_OFFSET));
+
+        assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.TIMED_OUT);
     }
 
     /** The controllers receive the same segments as after the exit of these brokers. */

@@ -78,11 +78,12 @@ final class LostForcedElectionTest {
         }
         scenario.cluster.restoreControllers(Map.of());
         if (wipesFirstLeader) {
- scenario.getNode(A).getDisk().wipe();
-}
+            scenario.getNode(A).getDisk().wipe();
+        }
         List.of(A, B, C).forEach(scenario.cluster::startNode);
         scenario.runForMs(500);
-        CompletableFuture<?> recovery = scenario.cluster.startRecovery(101, wipesFirstLeader ? Set.of(A, C) : Set.of(), 300);
+        CompletableFuture<?> recovery =
+                scenario.cluster.startRecovery(101, wipesFirstLeader ? Set.of(A, C) : Set.of(), 300);
         scenario.waitUntil(recovery::isDone);
         recovery.join();
         scenario.cluster.endRecovery();
