@@ -288,7 +288,9 @@ final class ActiveController {
             case ControllerRequest.SetDraining drain ->
                 membership.setDraining(batch, drain.brokerId(), drain.draining());
             case ControllerRequest.Decommission decommission -> decommissionBroker(batch, decommission.brokerId());
-            case ControllerRequest.DescribeControllers _ -> reply = describeControllers(batch);
+            case ControllerRequest.DescribeControllers _ ->
+                reply = describeControllers(
+                        batch, batch.getState().getPartitionIndex().leaderless());
             case ControllerRequest.StopBroker stop -> {
                 detector.recordStopping(stop.broker());
                 updateLiveness(batch);
@@ -324,8 +326,11 @@ final class ActiveController {
         return new ControllerReply.ProducerIdBlock(firstProducerId, PRODUCER_ID_BLOCK_SIZE);
     }
 
-    private static ControllerReply getLineage(WriteBatch batch, ControllerRequest.GetLineage request) {
+    private ControllerReply getLineage(WriteBatch batch, ControllerRequest.GetLineage request) {
         RequestException.requirePartition(batch.getImage(), request.partitionId());
+        if (request.epoch() == ControllerRequest.GetLineage.CREDIBLE_MEMBERS) {
+            return describeControllers(batch, Set.of(request.partitionId()));
+        }
         EpochLineage lineage = batch.getState().getLineage(request.partitionId());
         if (request.epoch() == ControllerRequest.GetLineage.RETAINED_ANCESTORS) {
             return new ControllerReply.Lineage(lineage.listRetainedAncestors());
@@ -420,8 +425,7 @@ final class ActiveController {
                 && !batch.getState().getEvidence(brokerId).declaredLost();
     }
 
-    private ControllerReply describeControllers(WriteBatch batch) {
-        Set<PartitionId> leaderless = batch.getState().getPartitionIndex().leaderless();
+    private ControllerReply describeControllers(WriteBatch batch, Set<PartitionId> partitionIds) {
         Map<Integer, Endpoint> voters = new TreeMap<>(log.getControllerEndpoints());
         voters.keySet().retainAll(log.listVoterIds());
         return new ControllerReply.ControllerStatus(
@@ -434,8 +438,8 @@ final class ActiveController {
                         .filter(detector::isDiskFull)
                         .toList(),
                 batch.getImage().getIndex(),
-                leaderless.size(),
-                leaderless.stream()
+                partitionIds.size(),
+                partitionIds.stream()
                         .limit(MAX_DESCRIBED_RECOVERIES)
                         .map(partitionId -> recoveries.describeElection(batch, partitionId))
                         .toList());

@@ -33,8 +33,8 @@ public final class AssignedRepairPeers implements RepairPeers {
         this.controller = controller;
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
-            RepairResponder responder =
-                    new RepairResponder(connection, localSource, runtime.loop(), this::isLogComplete);
+            RepairResponder responder = new RepairResponder(
+                    connection, localSource, runtime.loop(), new LogCompleteness(controller, replicas));
             runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
             return responder;
         });
@@ -117,11 +117,6 @@ public final class AssignedRepairPeers implements RepairPeers {
     public boolean mayLackCompactedCopy(PartitionId partitionId) {
         Topic topic = controller.getImage().findTopic(partitionId.topicId());
         return topic != null && topic.isInternal() && replicas.findLeader(partitionId) == null;
-    }
-
-    /** R8: a log that has lost data may have held any batch. Only a registration shows whether the disk is an old one. */
-    private boolean isLogComplete(PartitionId partitionId) {
-        return replicas.isServing() && !controller.isLogLost(partitionId);
     }
 
     private boolean hasLivePeer(PartitionState state) {

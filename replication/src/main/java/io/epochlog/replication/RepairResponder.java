@@ -13,7 +13,7 @@ import io.epochlog.storage.RangeCopy;
 import io.epochlog.storage.RangeRequest;
 import io.epochlog.storage.RepairSource;
 import java.nio.ByteBuffer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** R14: answers the one request of a repair connection from the local store, whatever this replica's role. State thread. */
 final class RepairResponder implements PeerListener {
@@ -23,13 +23,12 @@ final class RepairResponder implements PeerListener {
     private final PeerConnection connection;
     private final RepairSource source;
     private final EventLoop loop;
-    private final Predicate<PartitionId> completeLogs;
+    private final LogCompleteness completeness;
     private boolean requested;
     private boolean completed;
 
-    RepairResponder(
-            PeerConnection connection, RepairSource source, EventLoop loop, Predicate<PartitionId> completeLogs) {
-        this.completeLogs = completeLogs;
+    RepairResponder(PeerConnection connection, RepairSource source, EventLoop loop, LogCompleteness completeness) {
+        this.completeness = completeness;
         this.loop = loop;
         this.connection = connection;
         this.source = source;
@@ -65,13 +64,30 @@ final class RepairResponder implements PeerListener {
 
     /** The requester takes a batch that is not in this log for uncommitted, so a log that has lost data never says that. */
     private void answerRangeRequest(RangeRequest request) {
-        boolean complete = completeLogs.test(request.partitionId());
+        boolean complete = completeness.isLogComplete(request.partitionId());
         source.readRange(request, copy -> {
-            RangeCopy answer = copy == null || copy.inLog() || complete
-                    ? copy
-                    : new RangeCopy(true, copy.examinedEndOffset(), copy.batches());
-            sendResponse(new RepairResponse(answer, null, null));
+            if (copy == null || copy.inLog() || complete) {
+                sendRange(copy);
+                return;
+            }
+            RangeCopy inconclusiveCopy = new RangeCopy(true, copy.examinedEndOffset(), copy.batches());
+            if (request.committed()) {
+                sendRange(inconclusiveCopy);
+                return;
+            }
+            completeness.confirmCredibility(request.partitionId(), credible -> {
+                if (credible) {
+                    // The log can have caught up and rejoined the ISR since the first read.
+                    source.readRange(request, this::sendRange);
+                } else {
+                    sendRange(inconclusiveCopy);
+                }
+            });
         });
+    }
+
+    private void sendRange(@Nullable RangeCopy copy) {
+        sendResponse(new RepairResponse(copy, null, null));
     }
 
     /** The export of a large snapshot takes longer than the requester's timeout. */

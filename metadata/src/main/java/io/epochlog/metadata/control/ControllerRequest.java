@@ -59,6 +59,12 @@ public sealed interface ControllerRequest {
          * Releases up to 0.3.0 answer with no entries.
          */
         public static final int RETAINED_ANCESTORS = -2;
+
+        /**
+         * As {@code epoch}, requests a {@code ControllerStatus} whose {@code recoveries} describe only this partition, also if it has a
+         * leader. Releases up to 0.3.2 answer with a {@code Lineage} without entries, whereas they cannot decode a new request type.
+         */
+        public static final int CREDIBLE_MEMBERS = -3;
     }
 
     /** R8: the incarnation, which must not be live, counts as having reported an empty disk. */

@@ -128,34 +128,61 @@ final class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void memberThatRestartedAtFeatureVersionOneShowsThatADamagedBatchIsUncommitted() {
-        boolean isHealthy = Scenario.runSetUp(() -> {
-            NodeSettings base = NodeSettings.FIXED_LEADERS;
-            scenario = new ClusterScenario(
-                    3,
-                    List.of(REPLICA_IDS),
-                    new NodeSettings(
-                            base.storage(),
-                            base.replication(),
-                            base.kafkaApi(),
-                            base.controller().withInitialFeatureVersion(FeatureVersion.V1),
-                            base.raft()),
-                    Map.of());
-            commitBatches(1);
-            scenario.runForMs(500);
-            scenario.partitionNode(A, List.of(B, C));
-            scenario.sendRecords(A, 1);
-            scenario.awaitLog("1:[0,2)", A);
-            checkpointAndRestart(REPLICA_IDS);
-            assertThat(scenario.callController(A, new ControllerRequest.FinalizeUpgrade()))
-                    .isInstanceOf(ControllerReply.Success.class);
-            checkpointAndRestart(REPLICA_IDS);
-            flipBit(A, Scenario.PARTITION_ID, 1);
-            scenario.simulation.getNetwork().unblockAllLinks();
-            return scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS);
-        });
-        assertThat(isHealthy).isTrue();
+        startAtFeatureVersionOne();
+        commitBatches(1);
+        scenario.runForMs(500);
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 1);
+        scenario.awaitLog("1:[0,2)", A);
+        restartAroundFinalization();
+        flipBit(A, Scenario.PARTITION_ID, 1);
+        scenario.simulation.getNetwork().unblockAllLinks();
+
+        assertThat(scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS))
+                .isTrue();
+        assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(-1);
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isNotEmpty();
+        awaitIdenticalLogs(1, REPLICA_IDS);
+    }
+
+    /** After its second start, only the controller knows that B lost its disk. */
+    @Test
+    void emptiedMemberThatRestartedAtFeatureVersionOneIsNoEvidence() {
+        startAtFeatureVersionOne();
+        emptyOnlyOtherMember();
+        scenario.partitionNode(A, List.of(B, C));
+        restartAroundFinalization();
+        assertThat(scenario.getHighWatermark(A)).isLessThan(3);
+        flipBit(A, Scenario.PARTITION_ID, 3);
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.runForMs(15_000);
+
+        assertThat(scenario.getLog(B).getLogEndOffset()).isEqualTo(3);
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(6);
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isEmpty();
+    }
+
+    private void restartAroundFinalization() {
+        checkpointAndRestart(REPLICA_IDS);
+        assertThat(scenario.callController(A, new ControllerRequest.FinalizeUpgrade()))
+                .isInstanceOf(ControllerReply.Success.class);
+        checkpointAndRestart(REPLICA_IDS);
+    }
+
+    private void startAtFeatureVersionOne() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        scenario = new ClusterScenario(
+                3,
+                List.of(REPLICA_IDS),
+                new NodeSettings(
+                        base.storage(),
+                        base.replication(),
+                        base.kafkaApi(),
+                        base.controller().withInitialFeatureVersion(FeatureVersion.V1),
+                        base.raft()),
+                Map.of());
     }
 
     /** The followers empty their logs for the forced leader, which then finds its copy of deleted records damaged. */
@@ -352,6 +379,16 @@ final class DamageTest {
     }
 
     private void loseOnlyCopyAboveHighWatermark() {
+        emptyOnlyOtherMember();
+        checkpointAndRestart(List.of(A));
+        assertThat(scenario.getHighWatermark(A)).isLessThan(3);
+        flipBit(A, Scenario.PARTITION_ID, 3);
+
+        scenario.startBrokers(B, C);
+        scenario.runForMs(10_000);
+    }
+
+    private void emptyOnlyOtherMember() {
         commitBatches(1);
         scenario.getNode(C).kill();
         commitBatches(1);
@@ -363,12 +400,6 @@ final class DamageTest {
         scenario.waitUntil(() -> scenario.getHighWatermark(A) == 6);
         List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).kill());
         scenario.getNode(B).getDisk().wipe();
-        checkpointAndRestart(List.of(A));
-        assertThat(scenario.getHighWatermark(A)).isLessThan(3);
-        flipBit(A, Scenario.PARTITION_ID, 3);
-
-        scenario.startBrokers(B, C);
-        scenario.runForMs(10_000);
     }
 
     private void commitBatches(int batchCount) {
