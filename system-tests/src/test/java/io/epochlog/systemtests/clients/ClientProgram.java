@@ -41,15 +41,18 @@ enum ClientProgram {
             case KCAT -> createKcat(mode, bootstrapServers, topic);
             case CONFLUENT_KAFKA -> createScript(ExternalPrograms.requirePython(), "confluent_client.py");
             case KAFKA_PYTHON -> createScript(ExternalPrograms.requirePython(), "kafka_python_client.py");
-            case KAFKAJS -> {
-                assumeTrue(Files.isDirectory(DIRECTORY.resolve("node_modules")), "npm ci has not run in " + DIRECTORY);
-                yield createScript(ExternalPrograms.requireProgram("node"), "kafkajs_client.js");
-            }
+            case KAFKAJS -> createNodeScript("kafkajs_client.js");
         };
         return this == KCAT ? process : process.addArguments(mode, bootstrapServers, topic);
     }
 
-    private static TestProcess createScript(String interpreter, String fileName) {
+    /** Skips the test if KafkaJS is not installed. */
+    static TestProcess createNodeScript(String fileName) {
+        assumeTrue(Files.isDirectory(DIRECTORY.resolve("node_modules")), "npm ci has not run in " + DIRECTORY);
+        return createScript(ExternalPrograms.requireProgram("node"), fileName);
+    }
+
+    static TestProcess createScript(String interpreter, String fileName) {
         return new TestProcess(interpreter, DIRECTORY.resolve(fileName).toString());
     }
 
