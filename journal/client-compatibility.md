@@ -20,6 +20,7 @@ With 60 keyed records on 6 partitions in each `send()`, `idempotent: true` and o
 as sent and the log held 9,099; in a second run, 10,560 and 10,537, and the
 affected `send()` resolved with responses for four partitions only. No request contains the others, and the sequence numbers have no gap, so a broker cannot
 notice. With one partition in each `send()` nothing is lost; the test and the manual use that form.
+An expected failure in `KnownClientIssuesTest` shows the loss with a planned leader change.
 
 ## The billing example
 
