@@ -25,6 +25,9 @@ must not expire records. `expiryHoldsAfterAReplicaThatMissedItIsForcedToLead` is
 and the leadership moved to it and back. `Leader.close` had discarded the pending expiry; it now applies it when a later epoch ends the leadership
 (`replacedLeaderAppliesTheExpiryThatAFollowerHasApplied`).
 
-**Still open.** A successor states its log start before its epoch commits, when another member, or a leader that crashed or registered again, can still lack it.
-`expiryThatOnlyTheSuccessorReceivedHoldsAfterASecondFailover` is expected to fail. No fix was attempted: ListOffsets and Fetch would both have to
-withhold the log start until the epoch commits, which stops offset resets while no follower can sync.
+**A successor's uncommitted epoch.** A successor stated its log start before its epoch had committed, when another member could still lack it. After a second failover, 10 became 0.
+It now withholds that log start until the epoch commits (`PartitionLeader.isLogStartCommitted`). The entry that starts the epoch carries the log start, so every member
+has synced it by then. ListOffsets, and a Fetch below the log start, wait up to 500 ms and then get `OFFSET_NOT_AVAILABLE`. Other Fetches are served with
+the log start -1, which means unknown. `expiryThatOnlyTheSuccessorReceivedHoldsAfterASecondFailover` and `fetchExposesNoExpiryThatOnlyTheSuccessorReceived` fail without the fix.
+
+Its cost: in a partition with expired records, no consumer can reset to the earliest offset while a new leader has no follower. The latest offset was already refused then.

@@ -14,6 +14,12 @@ It also applied the log start before it downloaded a snapshot's producer file.
 
 **Cost.** Such a follower frees no space before its snapshot.
 
+**A log that spans the election.** A tester (a model) read that such a log can still receive the log start first: the leader checks the follower's last epoch, and the follower
+its first. The simulator confirms it. With a slow snapshot the follower deleted offsets 0 to 2, which an operator had deleted, and with a fast one it quarantined them.
+No removed record was lost, because the replica had quarantined those before its log gained a later epoch
+(`diskThatSpansARecoveryElectionKeepsWhatItRemoved`, `diskThatSpansAForcedElectionQuarantinesWhatItRemoved`). The code is unchanged: withholding the bounds
+would copy more logs, at the cost below. Not run: a paused member that is elected on its old log just after a recovery election. Its extra records are uncommitted unless other disks dropped synced writes.
+
 **Still open.** An independent tester (a model) found a second cost on real processes: the quarantine copy ignores the disk reserve. A restored log of 400 MB
 with 300 MiB free filled the disk, and the broker stayed out of every ISR, where 0.3.2 deleted the records and rejoined. No record is lost. By reading,
 [an unassigned replica's tail](leads-replication.md) can do the same. The fix above stays, because those records can be the only copy. No fix of this cost was attempted;

@@ -125,6 +125,11 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
+    public boolean isLogStartCommitted() {
+        return epochCommitted || !config.mayHaveExpiredRecords() || log.getLogStartOffset() <= minLogStartOffset;
+    }
+
+    @Override
     public boolean isRecentlyConfirmed() {
         return context.getLoop().getMonotonicMs() - context.controller().getLastConfirmationMs()
                         < ControllerChannel.RECENT_CONFIRMATION_MS
@@ -199,8 +204,8 @@ final class Leader implements Role, PartitionLeader {
         } else if (consumerEpoch > epoch) {
             // Unless this leader is stale, no record has that epoch: the position is from another log, and waiting
             // cannot help.
-            confirmLeadership(
-                    isCurrent -> callback.accept(isCurrent ? new LogPosition(epoch, getEarliestOffset()) : null));
+            confirmLeadership(isCurrent -> callback.accept(
+                    isCurrent && isLogStartCommitted() ? new LogPosition(epoch, getEarliestOffset()) : null));
         } else if (epochCommitted) {
             lookUpDivergence(consumerEpoch, callback);
         } else {

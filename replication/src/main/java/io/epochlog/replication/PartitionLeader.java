@@ -37,6 +37,12 @@ public interface PartitionLeader {
     /** Returns whether the high watermark is at least that of every earlier leader. Only then may a client see it. */
     boolean isHighWatermarkCurrent();
 
+    /**
+     * R11: returns false while the log start may reflect an expiry that another ISR member lacks. No client may see it then, because
+     * that member can lead next. Each member syncs the log start no later than the epoch's start entry.
+     */
+    boolean isLogStartCommitted();
+
     /** Returns false if a member has disconnected, this broker is draining, or the controller has been silent for long enough to have elected a successor. */
     boolean isRecentlyConfirmed();
 

@@ -340,6 +340,10 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         if (!isOutOfRange(checkedLeader)) {
             return;
         }
+        if (!checkedLeader.isLogStartCommitted()) {
+            awaitLogStart(checkedLeader, barrier);
+            return;
+        }
         barrier.addPart();
         checkedLeader.confirmLeadership(confirmed -> {
             if (!confirmed || !checkedLeader.isServing()) {
@@ -347,6 +351,20 @@ final class FetchCursor extends FetchResult implements LeaderListener {
             } else if (isOutOfRange(checkedLeader)) {
                 setError(Errors.OFFSET_OUT_OF_RANGE);
                 setLogBounds(checkedLeader);
+            }
+            barrier.completePart();
+        });
+    }
+
+    private void awaitLogStart(PartitionLeader checkedLeader, CompletionBarrier barrier) {
+        barrier.addPart();
+        EpochCommitWaiter.awaitEpochCommit(context.getLoop(), checkedLeader, () -> {
+            if (!checkedLeader.isServing()) {
+                refuseAsNotServing();
+            } else if (checkedLeader.isLogStartCommitted()) {
+                checkRange(checkedLeader, barrier);
+            } else {
+                setError(Errors.OFFSET_NOT_AVAILABLE);
             }
             barrier.completePart();
         });
@@ -366,7 +384,7 @@ final class FetchCursor extends FetchResult implements LeaderListener {
     private boolean setLogBounds(PartitionLeader servingLeader) {
         long latestOffset = servingLeader.getLatestOffset();
         long stableOffset = servingLeader.getLastStableOffset();
-        long earliestOffset = servingLeader.getEarliestOffset();
+        long earliestOffset = servingLeader.isLogStartCommitted() ? servingLeader.getEarliestOffset() : -1;
         boolean changed =
                 latestOffset != highWatermark || stableOffset != lastStableOffset || earliestOffset != logStartOffset;
         highWatermark = latestOffset;

@@ -175,8 +175,9 @@ public final class OffsetLookupHandler {
             Runnable answer = () -> onFound.accept(new TimestampLookup.Found(
                     leader.getEarliestOffset(), -1, log.getEpochHistory().findEpochAt(leader.getEarliestOffset())));
             PartitionState state = context.getImage().findPartition(leader.getPartitionId());
-            if (state != null && state.minLogStartOffset() > log.getLogStartOffset()) {
-                // A new leader finishes removing deleted records when it commits its epoch.
+            if (!leader.isLogStartCommitted()
+                    || (state != null && state.minLogStartOffset() > log.getLogStartOffset())) {
+                // When its epoch commits, a new leader has replicated its log start and removed the deleted records.
                 confirmHighWatermark(leader, onError, answer);
             } else {
                 confirmLeadership(leader, onError, answer);

@@ -91,21 +91,39 @@ final class EarliestOffsetTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void expiryThatOnlyTheSuccessorReceivedHoldsAfterASecondFailover() {
-        List<String> earliestOffsets = Scenario.runSetUp(() -> {
-            scenario.runForMs(RETENTION_MS - 100);
-            scenario.partitionNode(C, List.of(A, B));
-            scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 10);
-            scenario.getNode(A).kill();
-            scenario.awaitLeader(2, B);
-            String firstOffset = listEarliestOffset(B);
-            scenario.getNode(B).kill();
-            scenario.awaitLeader(3, C);
-            return List.of(firstOffset, listEarliestOffset(C));
-        });
+        electOnlyFollowerWithTheExpiry();
+        String firstOffset = listEarliestOffset(B);
 
-        assertThat(earliestOffsets).isNotEqualTo(List.of("offset=10", "offset=0"));
+        scenario.getNode(B).kill();
+        scenario.awaitLeader(3, C);
+
+        assertThat(List.of(firstOffset, listEarliestOffset(C))).containsExactly("OFFSET_NOT_AVAILABLE", "offset=0");
+    }
+
+    @Test
+    void fetchExposesNoExpiryThatOnlyTheSuccessorReceived() {
+        electOnlyFollowerWithTheExpiry();
+        KafkaTestClient client = scenario.connectClient(B);
+
+        assertThat(List.of(client.fetchLogStartOffset(10), client.fetchRecords(0, -1)))
+                .containsExactly("logStartOffset=-1", "OFFSET_NOT_AVAILABLE");
+    }
+
+    @Test
+    void successorExposesTheExpiryOnceEveryMemberHasIt() {
+        electOnlyFollowerWithTheExpiry();
+        KafkaTestClient client = scenario.connectClient(B);
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.simulation.getNetwork().resetConnections(B, C);
+        scenario.waitUntil(() -> scenario.getLog(C).getEndPosition().epoch()
+                == scenario.getState().epoch());
+
+        assertThat(scenario.getLog(C).getLogStartOffset()).isEqualTo(10);
+        assertThat(client.fetchRecords(0, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
+        assertThat(client.fetchLogStartOffset(10)).isEqualTo("logStartOffset=10");
+        assertThat(listEarliestOffset(B)).isEqualTo("offset=10");
     }
 
     @Test
@@ -141,6 +159,14 @@ final class EarliestOffsetTest {
         });
 
         assertThat(earliestOffset).isEqualTo("offset=10");
+    }
+
+    private void electOnlyFollowerWithTheExpiry() {
+        scenario.runForMs(RETENTION_MS - 100);
+        scenario.partitionNode(C, List.of(A, B));
+        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 10);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
     }
 
     private void waitForExpiry() {

@@ -114,6 +114,31 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     String fetchRecords(long offset, int lastFetchedEpoch, int currentLeaderEpoch) {
+        sendFetch(offset, lastFetchedEpoch, currentLeaderEpoch);
+        return receiveResult(FetchResponseData.class, response -> {
+            var partition = response.responses().getFirst().partitions().getFirst();
+            var divergence = partition.divergingEpoch();
+            List<Long> offsets = new ArrayList<>();
+            if (partition.records() instanceof MemoryRecords records) {
+                records.records().forEach(record -> offsets.add(record.offset()));
+            }
+            return formatResult(
+                    partition.errorCode(),
+                    divergence.endOffset() >= 0
+                            ? "diverges at " + new LogPosition(divergence.epoch(), divergence.endOffset())
+                            : "offsets=" + offsets);
+        });
+    }
+
+    String fetchLogStartOffset(long fetchOffset) {
+        sendFetch(fetchOffset, -1, -1);
+        return receiveResult(FetchResponseData.class, response -> {
+            var partition = response.responses().getFirst().partitions().getFirst();
+            return formatResult(partition.errorCode(), "logStartOffset=" + partition.logStartOffset());
+        });
+    }
+
+    private void sendFetch(long offset, int lastFetchedEpoch, int currentLeaderEpoch) {
         var position = new FetchRequestData.FetchPartition()
                 .setFetchOffset(offset)
                 .setCurrentLeaderEpoch(currentLeaderEpoch)
@@ -129,19 +154,6 @@ final class KafkaTestClient implements ClientConnection {
                                 .setTopicId(topicId)
                                 .setPartitions(List.of(position)))),
                 17);
-        return receiveResult(FetchResponseData.class, response -> {
-            var partition = response.responses().getFirst().partitions().getFirst();
-            var divergence = partition.divergingEpoch();
-            List<Long> offsets = new ArrayList<>();
-            if (partition.records() instanceof MemoryRecords records) {
-                records.records().forEach(record -> offsets.add(record.offset()));
-            }
-            return formatResult(
-                    partition.errorCode(),
-                    divergence.endOffset() >= 0
-                            ? "diverges at " + new LogPosition(divergence.epoch(), divergence.endOffset())
-                            : "offsets=" + offsets);
-        });
     }
 
     /** Sends Metadata, and returns the leader of partition 0. */

@@ -157,6 +157,65 @@ final class PrunedEpochScenarioTest {
         assertThat(scenario.listQuarantinedRanges(C)).isEqualTo(hasRecoveryElection ? List.of("[0,3)") : List.of());
     }
 
+    /** A is elected again before the forced epoch commits, so its last epoch follows the election that removed offsets 3 to 7. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3000})
+    void diskThatSpansAForcedElectionQuarantinesWhatItRemoved(long snapshotDelayMs) throws IOException {
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 5);
+        scenario.getNode(B).kill();
+        scenario.partitionNode(A, List.of(C));
+        scenario.getNode(A).pause();
+        scenario.forceElection(2, C);
+        scenario.getNode(C).pause();
+        scenario.getNode(A).resume();
+        scenario.awaitLeader(3, A);
+        scenario.runForMs(100);
+        scenario.getNode(A).kill();
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(A).getDisk().captureSnapshot();
+        scenario.getNode(C).resume();
+        scenario.awaitLeader(4, C);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+        runEpochs(C, EPOCH_COUNT);
+        pruneHistory(C);
+        pruneHistory(C);
+
+        scenario.getNode(A).kill();
+        scenario.getNode(A).getDisk().restoreSnapshot(oldDisk);
+        scenario.getNode(C).stallLoops("storage-producers", snapshotDelayMs);
+        scenario.recoverBrokers(A);
+
+        assertThat(scenario.listQuarantinedRanges(A)).contains("[3,8)");
+    }
+
+    /** A followed the leader of the recovery election, so its disk already has the removed records in quarantine. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3000})
+    void diskThatSpansARecoveryElectionKeepsWhatItRemoved(long snapshotDelayMs) throws IOException {
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 4);
+        scenario.awaitLog("1:[0,7)", A);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.startBrokers(B, C);
+        scenario.waitUntil(() -> scenario.getState().lastRecoveryEpoch() >= 0);
+        scenario.recoverBrokers(A);
+        int leaderId = scenario.getLeaderId();
+        scenario.getNode(A).kill();
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(A).getDisk().captureSnapshot();
+        scenario.recoverBrokers(A);
+        runEpochs(leaderId, EPOCH_COUNT);
+        pruneHistory(leaderId);
+        pruneHistory(leaderId);
+
+        scenario.getNode(A).kill();
+        scenario.getNode(A).getDisk().restoreSnapshot(oldDisk);
+        scenario.getNode(leaderId).stallLoops("storage-producers", snapshotDelayMs);
+        scenario.recoverBrokers(A);
+        assertThat(scenario.listQuarantinedRanges(A)).contains("[3,7)");
+    }
+
     @Test
     void restoredLogLargerThanTheFreeSpaceBlocksNoOtherPartition() {
         assertThat(listOtherIsrAfterRestoringLargeLog(false)).contains(C);
