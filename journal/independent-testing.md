@@ -123,6 +123,5 @@ The `leads-*.md` files have the results of earlier leads.
 - Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.
 - Once each: a librdkafka producer stalled for 10 s after `cluster recover`; one with a short timeout ended with "Unable to reconstruct MessageSet".
 - kafka-python's admin client keeps failing after the broker with the lowest ID restarts, probably by a bug of its own.
-- By reading: a static member that misses a rebalance has an old subscription, so its partitions may not count as retained after a topic's recreation.
 - By reading: a follower's log that spans a recovery election, and whose epochs are pruned, may still receive the log start before its quarantine. [It does, and lost no removed record](bug-log-start-before-quarantine.md).
 - Once on 0.3.2: a kill lost a repair's WAL entry, a forced election chose that damaged offsets replica, and the partition did not recover within 60 s.

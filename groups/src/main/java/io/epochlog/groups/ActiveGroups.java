@@ -79,11 +79,11 @@ final class ActiveGroups {
         return result;
     }
 
-    void recordDeletedOffsets(List<TopicOffsets> deletedTopics) {
+    void recordDeletedOffsets(List<TopicOffsets> deletedTopics, boolean isLatestDeletion) {
         for (TopicOffsets topic : deletedTopics) {
             GroupMachine machine = machines.get(topic.getGroupId());
             if (machine != null) {
-                machine.getDeletedOffsets().recordDeletion(topic);
+                machine.getDeletedOffsets().recordDeletion(topic, isLatestDeletion);
             }
         }
     }

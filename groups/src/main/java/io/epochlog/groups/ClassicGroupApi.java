@@ -176,6 +176,7 @@ final class ClassicGroupApi {
         machine.getRetainedPartitions().recordJoin(request.memberId());
         if (machine.findGroup() instanceof ClassicGroup group) {
             machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
+            machine.getGenerationTopicIds().recordJoin(group, request.memberId());
             if (replacedProtocols != null && request.memberId().isEmpty()) {
                 machine.recordDepartures();
                 if (reply.isDone() && reply.join().errorCode() == Errors.NONE.code()) {

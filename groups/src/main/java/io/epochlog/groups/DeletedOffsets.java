@@ -1,42 +1,65 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.TopicOffsets;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.apache.kafka.common.Uuid;
 
 /**
- * The partitions in which a group's offset was above 0 and had no leader epoch when their topic was deleted. A member cannot
- * validate that position, so it continues there in a recreated topic, and then commits an epoch of that topic. A load
- * finds such offsets until a compaction drops them. Confined to the group thread.
+ * Classifies the offsets that a group had when their topic was deleted. A member cannot validate a position above 0 without
+ * a leader epoch, so it continues there in a recreated topic, and then commits an epoch of that topic. A load finds such
+ * offsets until a compaction or a commit in the recreated topic drops them. Confined to the group thread.
  */
 final class DeletedOffsets {
     private static final int MAX_TOPIC_COUNT = 1_000;
-    private static final int TOPIC_BYTES = 400;
+    private static final int TOPIC_BYTES = 500;
 
-    private final SequencedMap<String, BitSet> indexesByTopicName = new LinkedHashMap<>();
+    private final SequencedMap<String, DeletedTopic> topicsByName = new LinkedHashMap<>();
 
-    void recordDeletion(TopicOffsets topic) {
-        BitSet indexes = new BitSet();
-        topic.listOffsets().stream()
-                .filter(entry -> entry.offset() > 0 && entry.leaderEpoch() < 0)
-                .forEach(entry -> indexes.set(entry.partitionIndex()));
-        if (indexes.isEmpty()) {
-            indexesByTopicName.remove(topic.getTopicName());
-        } else {
-            indexesByTopicName.putLast(topic.getTopicName(), indexes);
+    /** A partition without an offset is in neither set. */
+    private record DeletedTopic(Uuid topicId, BitSet indexesWithoutEpoch, BitSet verifiableIndexes) {}
+
+    /** {@code isLatestDeletion} is false if a later topic of the same name may have been deleted too. */
+    void recordDeletion(TopicOffsets offsets, boolean isLatestDeletion) {
+        DeletedTopic topic = new DeletedTopic(offsets.getTopicId(), new BitSet(), new BitSet());
+        for (CommittedOffset entry : offsets.listOffsets()) {
+            if (entry.offset() > 0 && entry.leaderEpoch() < 0) {
+                topic.indexesWithoutEpoch().set(entry.partitionIndex());
+            } else if (entry.offset() >= 0 && isLatestDeletion) {
+                topic.verifiableIndexes().set(entry.partitionIndex());
+            }
         }
-        if (indexesByTopicName.size() > MAX_TOPIC_COUNT) {
-            indexesByTopicName.pollFirstEntry();
+        topicsByName.putLast(offsets.getTopicName(), topic);
+        if (topicsByName.size() > MAX_TOPIC_COUNT) {
+            topicsByName.pollFirstEntry();
+        }
+    }
+
+    /** The offsets of an earlier topic are no evidence of the positions in a deleted topic that had no offsets. */
+    void handleTopicChanges(TopicCatalog.Delta delta) {
+        for (Uuid topicId : delta.deletedTopicIds()) {
+            DeletedTopic topic = topicsByName.get(
+                    delta.image().topicMetadata(topicId).orElseThrow().name());
+            if (topic != null && !topic.topicId().equals(topicId)) {
+                topic.verifiableIndexes().clear();
+            }
         }
     }
 
     boolean lacksEpoch(String topicName, int partitionIndex) {
-        BitSet indexes = indexesByTopicName.get(topicName);
-        return indexes != null && indexes.get(partitionIndex);
+        DeletedTopic topic = topicsByName.get(topicName);
+        return topic != null && topic.indexesWithoutEpoch().get(partitionIndex);
+    }
+
+    /** Returns whether the offset is known to have been 0 or to have had a leader epoch. */
+    boolean isOffsetVerifiable(String topicName, int partitionIndex) {
+        DeletedTopic topic = topicsByName.get(topicName);
+        return topic != null && topic.verifiableIndexes().get(partitionIndex);
     }
 
     long getHeapBytes() {
-        return (long) TOPIC_BYTES * indexesByTopicName.size();
+        return (long) TOPIC_BYTES * topicsByName.size();
     }
 }

@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
@@ -33,9 +35,13 @@ final class GenerationTopicIds {
     private final Map<String, Uuid> topicIdsByName = new LinkedHashMap<>();
     /**
      * Overrides {@code topicIdsByName} in a migrated generation. A deleted topic's name is unknown, so its ID applies only to
-     * the member that was assigned it. That member's entry in the group's record holds these IDs.
+     * the member that was assigned it. A static member that misses a rebalance keeps its deleted topics here too. The member's
+     * entry in the group's record holds these IDs.
      */
     private final Map<String, Map<String, Uuid>> predecessorIdsByMemberId = new HashMap<>();
+
+    /** The members of the group's last record that have joined no rebalance since. */
+    private final Set<String> unjoinedMemberIds = new HashSet<>();
 
     private int generationId = -1;
     /** The group as of its last records, if it used KIP-848. A migration to the classic protocol leaves it unchanged. */
@@ -62,8 +68,11 @@ final class GenerationTopicIds {
             startMigratedGeneration(group, consumerGroup);
         } else if (generationId != group.generationId()) {
             machine.getRetainedPartitions().startGeneration(value, this::isTopicDeleted);
+            Map<String, Map<String, Uuid>> deletedIdsByMemberId = findDeletedIdsOfUnjoinedMembers(group);
             startGeneration(group);
+            predecessorIdsByMemberId.putAll(deletedIdsByMemberId);
         }
+        resetUnjoinedMembers(group);
         writeField(value, topicIdsByName);
         for (GroupMetadataValue.MemberMetadata member : value.members()) {
             Map<String, Uuid> predecessorIds = predecessorIdsByMemberId.get(member.memberId());
@@ -78,12 +87,20 @@ final class GenerationTopicIds {
     /** The record of an earlier release lacks the field, so the current IDs apply. */
     void loadTopicIds(ClassicGroup group, @Nullable GroupMetadataValue value) {
         startGeneration(group);
+        resetUnjoinedMembers(group);
         if (value != null) {
             topicIdsByName.putAll(readField(value));
             for (GroupMetadataValue.MemberMetadata member : value.members()) {
                 readField(member).forEach((name, topicId) -> putPredecessorId(member.memberId(), name, topicId));
             }
             machine.getRetainedPartitions().loadField(value);
+        }
+    }
+
+    /** Must follow the join. If that leaves {@code group} stable, the member's subscription precedes its assignment. */
+    void recordJoin(ClassicGroup group, String memberId) {
+        if (!group.isInState(ClassicGroupState.STABLE)) {
+            unjoinedMemberIds.remove(memberId);
         }
     }
 
@@ -107,6 +124,27 @@ final class GenerationTopicIds {
         predecessorIdsByMemberId
                 .computeIfAbsent(memberId, _ -> new LinkedHashMap<>())
                 .put(topicName, topicId);
+    }
+
+    private void resetUnjoinedMembers(ClassicGroup group) {
+        unjoinedMemberIds.clear();
+        unjoinedMemberIds.addAll(group.allMemberIds());
+    }
+
+    /** A static member that misses a rebalance stays in the group, and reports its partitions only in a later one. */
+    private Map<String, Map<String, Uuid>> findDeletedIdsOfUnjoinedMembers(ClassicGroup group) {
+        Map<String, Map<String, Uuid>> deletedIdsByMemberId = new HashMap<>();
+        for (String memberId : group.allMemberIds()) {
+            if (unjoinedMemberIds.contains(memberId)) {
+                Map<String, Uuid> topicIds = new LinkedHashMap<>(topicIdsByName);
+                topicIds.putAll(predecessorIdsByMemberId.getOrDefault(memberId, Map.of()));
+                topicIds.values().removeIf(topicId -> !machine.getTopics().isTopicDeleted(topicId));
+                if (!topicIds.isEmpty()) {
+                    deletedIdsByMemberId.put(memberId, topicIds);
+                }
+            }
+        }
+        return deletedIdsByMemberId;
     }
 
     private void startGeneration(ClassicGroup group) {

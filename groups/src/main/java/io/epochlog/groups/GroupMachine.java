@@ -152,6 +152,7 @@ final class GroupMachine {
     void handleTopicChanges(TopicCatalog.Delta delta) {
         manager.onMetadataUpdate(delta, getTopics());
         regexes.handleTopicChanges(delta);
+        deletedOffsets.handleTopicChanges(delta);
         if (findGroup() instanceof ClassicGroup group
                 && delta.changedTopicIds().stream()
                         .anyMatch(topicId -> group.isSubscribedToTopic(

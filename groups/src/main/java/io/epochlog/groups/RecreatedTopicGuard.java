@@ -20,6 +20,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R12: refuses the positions of a member whose assignment precedes a topic's recreation, unless their leader epochs show that
@@ -38,7 +39,7 @@ record RecreatedTopicGuard(
                 && findPredecessorId(machine.getTopics(), member, commit.topicName())
                         .isPresent()) {
             boolean mayHaveSkipped = commit.offsets().stream()
-                    .anyMatch(entry -> entry.leaderEpoch() >= 0 && followsOffsetWithoutEpoch(commit, entry));
+                    .anyMatch(entry -> entry.leaderEpoch() >= 0 && !followsVerifiableOffset(commit, entry));
             refuseUnprovenPositions(
                     commit,
                     _ -> true,
@@ -121,12 +122,7 @@ record RecreatedTopicGuard(
                 commit.offsets().stream().map(CommittedOffset::partitionIndex).toList());
         Set<Integer> refusedIndexes = candidates.stream()
                 .filter(entry -> entry.offset() > 0)
-                .filter(entry -> !hasFirstEpoch
-                        || followsOffsetWithoutEpoch(commit, entry)
-                        || (entry.leaderEpoch() < 0
-                                && stored.getOrDefault(entry.partitionIndex(), entry)
-                                                .leaderEpoch()
-                                        < 0))
+                .filter(entry -> !hasFirstEpoch || !isPositionProven(commit, entry, stored.get(entry.partitionIndex())))
                 .map(CommittedOffset::partitionIndex)
                 .collect(Collectors.toSet());
         response.topics().stream()
@@ -137,8 +133,22 @@ record RecreatedTopicGuard(
         return commit.offsets().removeIf(entry -> refusedIndexes.contains(entry.partitionIndex()));
     }
 
-    private boolean followsOffsetWithoutEpoch(OffsetChange commit, CommittedOffset entry) {
-        return machine.getDeletedOffsets().lacksEpoch(commit.topicName(), entry.partitionIndex());
+    /**
+     * The epoch of {@code entry} is proof only if the member could validate its position in the deleted topic. In a KIP-848
+     * group, {@code stored} can be the commit of the new partition's owner, so its epoch does not replace that evidence.
+     */
+    private boolean isPositionProven(OffsetChange commit, CommittedOffset entry, @Nullable CommittedOffset stored) {
+        boolean hasStoredEpoch = stored != null && stored.leaderEpoch() >= 0;
+        if (followsVerifiableOffset(commit, entry)) {
+            return entry.leaderEpoch() >= 0 || hasStoredEpoch;
+        }
+        return hasStoredEpoch
+                && machine.findGroup() instanceof ClassicGroup
+                && !machine.getDeletedOffsets().lacksEpoch(commit.topicName(), entry.partitionIndex());
+    }
+
+    private boolean followsVerifiableOffset(OffsetChange commit, CommittedOffset entry) {
+        return machine.getDeletedOffsets().isOffsetVerifiable(commit.topicName(), entry.partitionIndex());
     }
 
     /**

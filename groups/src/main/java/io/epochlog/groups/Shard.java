@@ -79,7 +79,7 @@ final class Shard {
         offsets.removeTopics(getTopics()::isTopicDeleted);
         offsets.removeEmptyGroups();
         activeGroups.startGroups();
-        activeGroups.recordDeletedOffsets(deletedTopics);
+        activeGroups.recordDeletedOffsets(deletedTopics, /* isLatestDeletion= */ false);
         scheduleExpiry();
         thread.addShard(this);
         thread.getUnloadedGroups().removePartition(partitionIndex);
@@ -120,7 +120,8 @@ final class Shard {
     /** The offsets of a deleted topic need no tombstones: every load drops them too, and compaction does not copy them. */
     void handleTopicChanges(TopicCatalog.Delta delta) {
         if (!delta.deletedTopicIds().isEmpty()) {
-            activeGroups.recordDeletedOffsets(offsets.copyTopics(delta.deletedTopicIds()::contains));
+            activeGroups.recordDeletedOffsets(
+                    offsets.copyTopics(delta.deletedTopicIds()::contains), /* isLatestDeletion= */ true);
             offsets.removeTopics(delta.deletedTopicIds()::contains);
         }
         activeGroups.handleTopicChanges(delta);

@@ -104,6 +104,7 @@ class RecreatedTopicTest {
     @Test
     void acceptsRetainedPositionWithEpochOfNewTopic() {
         joinCooperatively();
+        assertThat(commitAsMember(100, 0)).isEqualTo(Errors.NONE);
         recreateTopic(FIRST_EPOCH);
         joinCooperatively(0);
 
@@ -122,6 +123,7 @@ class RecreatedTopicTest {
     @Test
     void keepsPositionOfMemberThatHasCommittedEpochOfNewTopic() {
         fixture.awaitResponse(member.joinAndSync());
+        assertThat(commitAsMember(100, 0)).isEqualTo(Errors.NONE);
         recreateTopic(FIRST_EPOCH);
 
         assertThat(commitAsMember(5, FIRST_EPOCH)).isEqualTo(Errors.NONE);
@@ -347,13 +349,93 @@ class RecreatedTopicTest {
     }
 
     /** The member has started at the deleted topic's end, offset 100, without a commit. */
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void refusesNewEpochAfterUncommittedPositionWithoutEpoch() {
-        joinWithAssignor("range");
+    @ParameterizedTest
+    @ValueSource(strings = {"range", "cooperative-sticky"})
+    void refusesNewEpochAfterUncommittedPositionWithoutEpoch(String assignorName) {
+        joinWithAssignor(assignorName);
         recreateTopic(FIRST_EPOCH);
 
         assertNewEpochIsRefused();
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+
+        joinWithAssignor(assignorName);
+        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesNewEpochOfKip848MemberAfterUncommittedPosition() {
+        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
+                .memberEpoch();
+        recreateTopic(FIRST_EPOCH);
+
+        assertThat(commitOffset("first", memberEpoch, 200, FIRST_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+    }
+
+    /** The offset in the first topic is no evidence of the member's position in the second. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesNewEpochAfterUncommittedPositionInSecondDeletedTopic(boolean coordinatorRestarts) {
+        joinWithAssignor("range");
+        assertThat(commitAsMember(50, 0)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH - 1);
+        joinWithAssignor("range");
+        recreateTopic(FIRST_EPOCH);
+        if (coordinatorRestarts) {
+            fixture.restartBroker();
+        }
+
+        assertNewEpochIsRefused();
+    }
+
+    /** The member has sought to offset 100 after its commit. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void refusesNewEpochAfterUncommittedSeek() {
+        joinWithAssignor("range");
+        assertThat(commitAsMember(50, 0)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH);
+
+        assertNewEpochIsRefused();
+    }
+
+    @Test
+    void keepsAcceptingNewEpochAfterCompactionAndFailover() {
+        joinWithAssignor("range");
+        assertThat(commitAsMember(100, 0)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH);
+        assertThat(commitAsMember(5, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+        compactOffsetsLog();
+        fixture.failOver();
+
+        assertThat(commitAsMember(6, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(6L);
+    }
+
+    /** A static member stays in the group with the subscription of its last JoinGroup, which reports no partition. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void refusesPositionOfStaticMemberThatMissedRebalance(int missedRebalanceCount, boolean coordinatorRestarts) {
+        ClassicMember leader = recreateTopicAndRebalanceWithoutStaticMember(missedRebalanceCount);
+        if (coordinatorRestarts) {
+            fixture.restartBroker();
+        }
+        rejoinWithLeader(leader, List.of(new TopicPartition("events", 0)));
+
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+
+        rejoinWithLeader(leader, List.of());
+        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void acceptsPositionOfNewOwnerWhileStaticMemberMissesRebalance() {
+        ClassicMember leader = recreateTopicAndRebalanceWithoutStaticMember(1);
+
+        assertThat(commitOffset(leader.memberId, leader.generationId, 5, NO_EPOCH))
+                .isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -367,7 +449,6 @@ class RecreatedTopicTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void refusesNewEpochAfterOffsetWithoutEpochAndCompactionAndFailover() {
         joinWithAssignor("range");
         assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
@@ -389,6 +470,32 @@ class RecreatedTopicTest {
                     .isEqualTo(Errors.NONE);
         }
         assertThat(fixture.log.startOffset).isPositive();
+    }
+
+    /** Returns the new leader, a second member. */
+    private ClassicMember recreateTopicAndRebalanceWithoutStaticMember(int rebalanceCount) {
+        member.instanceId = "static";
+        member.sessionTimeoutMs = 300_000;
+        joinCooperatively();
+        recreateTopic(FIRST_EPOCH);
+        ClassicMember leader = new ClassicMember(fixture, 5);
+        leader.syncProtocolName = member.syncProtocolName;
+        leader.protocolNames = member.protocolNames;
+        leader.assignor = memberId -> List.of(memberId.equals(member.memberId) ? 0 : 1);
+        for (int index = 0; index < rebalanceCount; index++) {
+            CompletableFuture<List<TopicPartition>> assignment = leader.joinAndSync();
+            fixture.simulation.runForMs(30_000);
+            fixture.awaitResponse(assignment);
+        }
+        assertThat(leader.generationId).isEqualTo(member.generationId + rebalanceCount);
+        return leader;
+    }
+
+    private void rejoinWithLeader(ClassicMember leader, List<TopicPartition> ownedPartitions) {
+        member.ownedPartitions = ownedPartitions;
+        CompletableFuture<List<TopicPartition>> assignment = member.joinAndSync();
+        fixture.awaitResponse(leader.joinAndSync());
+        assertThat(fixture.awaitResponse(assignment)).containsExactly(new TopicPartition("events", 0));
     }
 
     private ClassicMember addCooperativeMember(String... topicNames) {
@@ -456,7 +563,7 @@ class RecreatedTopicTest {
     }
 
     private void recreateTopic(int firstEpoch) {
-        UUID topicId = new UUID(5, 5);
+        UUID topicId = new UUID(5, 5 + firstEpoch);
         fixture.deleteTopic("events");
         fixture.applyRecords(List.of(new MetadataRecord.PutTopic(topicId, "events", TopicConfig.DEFAULTS, firstEpoch)));
         fixture.applyRecords(CoordinatorFixture.describeTopic(topicId, "events", 2));
