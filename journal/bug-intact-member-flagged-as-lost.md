@@ -21,5 +21,6 @@ equal logs and receive equal registrations. The second would make the leader dis
 **Test.** `DamageTest.memberThatRestartedAtFeatureVersionOneShowsThatADamagedBatchIsUncommitted` fails without the fix, and
 `emptiedMemberThatRestartedAtFeatureVersionOneIsNoEvidence` checks the opposite case. The nodes of seed 1763 log the same lines as before up to
 the repair that stalled. Its leader then cuts the four logs exactly at their committed offsets.
+On real processes, with the flags caused by deleting the followers' `metadata/image`, the partition stalled before the fix and recovers with it.
 
 **Cost.** One controller request for each such repair request. Without a controller, the answer takes 2 s.
