@@ -19,3 +19,13 @@ tester showed. A consumer is now recognized only by a Fetch.
 
 **Cost.** A consumer that asks on a connection without a Fetch still forgets the broker, since its request equals an admin client's. An
 expected failure in `MetadataResponseTest` shows that.
+
+## Repeats on 0.3.3
+
+The librdkafka script failed 1 of 6 runs. That consumer lacked 300 of 1,794 records, the share of one of six brokers, whereas a deadlocked one
+lacks every partition whose leader has moved. The run left no logs; the probable cause is
+[the script's firewall rule](bug-metadata-refresh-per-partition.md#repeats-on-033), which could reset the broker's end of a client connection.
+
+With only 2,001 ephemeral ports, the original rule failed its one run. Consumers logged 12 resets, and one stopped reading the partitions
+of one broker at the moment when the rule matched its port there; gdb showed neither function of the deadlock. The corrected rule passed 5 of 5 runs, two of them with that
+port range and without a reset. Three more runs ended during topic creation on overloaded cores.

@@ -6,4 +6,6 @@
 - **Test:** `PartitionOwnershipTest`. `RandomOwnershipTest` failed 22 of 200 seeds before the ownership fixes, and passes 3,000.
 - **Cost:** A static group whose custom assignor omits partitions rebalances once at each of those events.
 - **Open for kafka-python 2.3.0:** its script failed in 10 of 12 runs on 0.3.3, and also on 0.3.1 and 0.3.2. In the six that were inspected, the coordinator had assigned all ten partitions. In one log the client
-  joined twice, and never applied the second assignment, probably because that join outlasted its `poll`. No way for the broker to avoid that was tried, and no test shows it.
+  joined twice, and never applied the second assignment, probably because that join outlasted its `poll`: its source abandons a join that only new metadata caused if `poll`
+  returns before the SyncGroup response. Six more runs, with debug logging on busy cores, passed. With `poll(0)`, an expected failure in `KnownClientIssuesTest` shows it in 10 of 10 runs,
+  and a dynamic member without a restart failed in its one run. No way for the broker to avoid that was tried.
