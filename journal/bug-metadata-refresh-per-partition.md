@@ -26,7 +26,7 @@ three to six cores.
 |---|---|---|---|
 | Original | 4 | 1 (12.5 s) | |
 | Original, with client logs | 3 | 2 (12.1 s, 5.7 s) | 1 |
-| Corrected | 2 | 2 (7.2 s, 5.02 s) | 1 |
+| Corrected | 3 | 2 (7.2 s, 5.02 s) | 1 |
 
 In the runs without a result, a broker's metrics could not be read within 3 s.
 
@@ -39,7 +39,7 @@ and two logged a reset when they next used that connection. The corrected rule a
 
 **Open (7.2 s).** When a Metadata response omits a broker, librdkafka fails each pending validation there itself, and forces a Metadata
 request for each. `RefreshLimiter` never sees those errors. The late consumer had 601 Metadata requests pending at one broker, and some of its
-records waited 55 s, since the faults began. The expected failure
+records waited 55 s, mostly during the faults. The expected failure
 `MetadataResponseTest.keepsFailedBrokerForLibrdkafkaConsumerThatFetchesFromAnotherBroker` shows the omission, not the delay.
 
 **Not tried.** Recognizing a consumer by OffsetForLeaderEpoch as well as Fetch would make omissions rarer. It would not cover a new
