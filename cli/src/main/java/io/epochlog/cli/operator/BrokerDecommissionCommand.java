@@ -46,7 +46,7 @@ final class BrokerDecommissionCommand extends AdminCommand {
         }
         ReassignmentStatus.waitForCompletion(
                 admin, connection, command.commandLine().getErr());
-        long replicaCount = ClusterView.queryCluster(connection, ClusterView::fetchAllTopics).stream()
+        long replicaCount = ClusterView.queryCluster(connection, ClusterView::fetchConfirmedTopics).stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .filter(state -> state.replicas().contains(brokerId))
                 .count();

@@ -70,6 +70,7 @@ public final class ClusterRebalanceCommand extends AdminCommand {
             progress.println("The moves have started. 'epochlog reassignment status' shows their progress.");
         } else {
             ReassignmentStatus.waitForCompletion(admin, connection, progress);
+            plan.requireCompletion(ClusterView.queryCluster(connection, ClusterView::fetchConfirmedTopics));
             progress.println("No partition is moving any more.");
         }
     }

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
             "0:identical",
             "1:unreachable",
             "2:invalid arguments",
-            "3:incomplete: no difference, but a replica could not be read or lacks committed records",
+            "3:incomplete: no difference, but a replica could not be read or lacks committed records, or no controller answered",
             "4:different"
         })
 public final class ClusterVerifyCommand implements Callable<Integer> {
@@ -125,6 +125,9 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
                             difference.brokerGroups()));
                 }
             }
+        }
+        if (!cluster.isMetadataCurrent()) {
+            skippedReplicas.put("added replicas and topics; " + ClusterView.STALE_METADATA_MESSAGE, partitionCount);
         }
         Status status = !differences.isEmpty()
                 ? Status.DIFFERENT

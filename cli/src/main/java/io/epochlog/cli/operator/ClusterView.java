@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Typed operator requests to a cluster, whose brokers are listed once, when the view is created. */
 final class ClusterView {
+    static final String STALE_METADATA_MESSAGE =
+            "no controller answered the bootstrap broker, so its metadata may be stale";
+
     private static final int MAX_PARTITIONS_PER_REQUEST = 500;
 
     private final OperatorTransport transport;
@@ -75,6 +78,12 @@ final class ClusterView {
     /** Returns false if no controller confirmed the metadata, which may then be stale. */
     boolean isMetadataCurrent() {
         return cluster.imageCurrent();
+    }
+
+    void requireCurrentMetadata() {
+        if (!isMetadataCurrent()) {
+            throw new CommandException(STALE_METADATA_MESSAGE);
+        }
     }
 
     List<BrokerState> getBrokers() {
@@ -199,6 +208,12 @@ final class ClusterView {
                 .toList();
     }
 
+    /** Like {@link #fetchAllTopics}, but fails unless a controller confirmed the metadata. */
+    List<Topic> fetchConfirmedTopics() {
+        requireCurrentMetadata();
+        return fetchAllTopics();
+    }
+
     int fetchFeatureVersion() {
         return castResponse(
                         transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeFeatureVersion()),
@@ -279,13 +294,23 @@ final class ClusterView {
         return List.of(partitionIndex);
     }
 
-    /** Replaces the bootstrap broker by the first broker that answers; throws {@code failure} if none does. */
+    private boolean hasCurrentMetadata(BrokerState broker) {
+        return askBroker(broker.identity().brokerId(), new OperatorRequest.DescribeCluster())
+                        instanceof OperatorResponse.Cluster state
+                && state.imageCurrent();
+    }
+
+    /**
+     * Replaces the bootstrap broker by the first broker that answers, and that keeps {@link #isMetadataCurrent} true. Throws
+     * {@code failure} if there is none.
+     */
     private OperatorResponse askAnyBroker(OperatorRequest request, CommandException failure) {
         for (BrokerState broker : getBrokers()) {
             Endpoint endpoint = broker.profile().kafkaEndpoint();
-            OperatorResponse response = endpoint.equals(bootstrapBroker)
-                    ? null
-                    : askBroker(broker.identity().brokerId(), request);
+            OperatorResponse response =
+                    endpoint.equals(bootstrapBroker) || (isMetadataCurrent() && !hasCurrentMetadata(broker))
+                            ? null
+                            : askBroker(broker.identity().brokerId(), request);
             if (response != null) {
                 bootstrapBroker = endpoint;
                 return response;

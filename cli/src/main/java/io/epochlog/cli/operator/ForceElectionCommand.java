@@ -66,13 +66,7 @@ final class ForceElectionCommand implements Runnable {
         if (includesAllTopics == (topicName != null)) {
             throw new ParameterException(command.commandLine(), "specify either TOPIC or --all");
         }
-        List<PartitionReport> reports = ClusterView.queryCluster(connection, cluster -> {
-            List<PartitionReport> results = new ArrayList<>();
-            cluster.visitTopics(
-                    topicName == null ? List.of() : List.of(topicName),
-                    topic -> results.addAll(electLeaders(cluster, topic)));
-            return results;
-        });
+        List<PartitionReport> reports = ClusterView.queryCluster(connection, this::electSelectedLeaders);
         output.print(
                 partitionIndexes.size() == 1 ? reports.getFirst() : reports,
                 () -> reports.isEmpty()
@@ -88,6 +82,15 @@ final class ForceElectionCommand implements Runnable {
             throw new CommandException(
                     "nothing was changed; a forced election can lose acknowledged records, so it needs --accept-data-loss");
         }
+    }
+
+    List<PartitionReport> electSelectedLeaders(ClusterView cluster) {
+        cluster.requireCurrentMetadata();
+        List<PartitionReport> results = new ArrayList<>();
+        cluster.visitTopics(
+                topicName == null ? List.of() : List.of(topicName),
+                topic -> results.addAll(electLeaders(cluster, topic)));
+        return results;
     }
 
     /** A partition whose election fails does not keep the others offline. */

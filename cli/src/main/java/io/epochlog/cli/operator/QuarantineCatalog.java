@@ -63,6 +63,7 @@ final class QuarantineCatalog {
     }
 
     QuarantineCatalog(ClusterView cluster, Selection selection) {
+        cluster.requireCurrentMetadata();
         this.cluster = cluster;
         this.selection = selection;
         for (Path path : selection.localFiles) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The changes that would balance a cluster, and each broker's load before and after them. */
 record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<PartitionChange> partitions) {
@@ -22,10 +23,7 @@ record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<PartitionC
     record PartitionChange(String topic, int partition, List<Integer> before, List<Integer> after, long copyBytes) {}
 
     static RebalancePlan createPlan(ClusterView cluster, int peerLimit) {
-        if (!cluster.isMetadataCurrent()) {
-            throw new CommandException("no controller answered, so the assignments may be stale");
-        }
-        List<Topic> topics = cluster.fetchAllTopics();
+        List<Topic> topics = cluster.fetchConfirmedTopics();
         Map<PartitionId, List<Integer>> assignments = new TreeMap<>();
         for (Topic topic : topics) {
             int index = 0;
@@ -54,6 +52,24 @@ record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<PartitionC
                 .toList();
         return new RebalancePlan(
                 partitions.stream().mapToLong(PartitionChange::copyBytes).sum(), brokers, partitions);
+    }
+
+    /** Fails unless each changed partition that still exists in {@code topics} has its planned replicas. */
+    void requireCompletion(List<Topic> topics) {
+        Map<String, List<PartitionState>> statesByTopic =
+                topics.stream().collect(Collectors.toMap(Topic::name, Topic::partitions));
+        long mismatchCount = partitions.stream()
+                .filter(change -> {
+                    List<PartitionState> states = statesByTopic.getOrDefault(change.topic(), List.of());
+                    return change.partition() < states.size()
+                            && !states.get(change.partition()).replicas().equals(change.after());
+                })
+                .count();
+        if (mismatchCount > 0) {
+            throw new CommandException(
+                    "%d of %d partitions do not have their planned replicas, because their moves were cancelled or replaced"
+                            .formatted(mismatchCount, partitions.size()));
+        }
     }
 
     String formatText() {

@@ -32,6 +32,7 @@ final class InMemoryCluster implements OperatorTransport {
     final Set<Integer> unreachableBrokerIds = new HashSet<>();
     List<Integer> diskFullBrokerIds = List.of();
     boolean writable = true;
+    final Set<Integer> staleBrokerIds = new HashSet<>();
     Runnable checksumHook = () -> {};
     int checksumCount;
 
@@ -64,7 +65,7 @@ final class InMemoryCluster implements OperatorTransport {
         return switch (request) {
             case OperatorRequest.DescribeCluster _ ->
                 new OperatorResponse.Cluster(
-                        true,
+                        !staleBrokerIds.contains(broker.port()),
                         members.stream().map(InMemoryCluster::describeBroker).toList(),
                         List.of("events"));
             case OperatorRequest.DescribeTopic _ ->
