@@ -12,9 +12,11 @@ it led again with 4 of 21 committed records.
 **Cause.** Such an election removes the failed brokers from the majority, so one broker holds its only copy. Its log kept the forced epoch,
 which made it the highest position of the recovery election.
 
-**Fix.** `RecoveryElections.mayFollowLostForcedElection` excludes a log that alone has an epoch unknown to the recovered image, if all other logs
-are intact and two are longer. That epoch committed nothing, and the result equals the one with that broker's disk empty.
+**Fix.** No leader is elected if one log alone has an epoch unknown to the recovered image, all other logs are intact, and two are longer
+(`RecoveryElections.mayFollowLostForcedElection`). The operator forces the election again, which leaves a gap and keeps the record deletion.
 
-**Test.** `LostForcedElectionTest`. The seed passes with this fix alone.
+**Failed attempt.** Electing the highest of the other logs [lost acknowledged records](bug-recovery-excluded-newest-log.md).
 
-**Cost.** The forced election is undone, so the records that it would have removed stay in the log.
+**Test.** `LostForcedElectionTest`.
+
+**Cost.** The partition is offline until the operator acts.

@@ -14,6 +14,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class RecoveryElections {
     private final long recoveryWaitMs;
     private final Map<PartitionId, Map<Integer, Report>> reports = new HashMap<>();
     private final Map<PartitionId, Map<Integer, IncompleteLog>> incompleteLogs = new HashMap<>();
+    private final Set<PartitionId> ambiguousPartitionIds = new HashSet<>();
 
     RecoveryElections(LeaderElections elections, LongSupplier clockMs, long recoveryWaitMs) {
         this.elections = elections;
@@ -89,12 +91,25 @@ final class RecoveryElections {
                         .isEmpty()
                 && (isDecidable(batch.getState(), partitionId, partition, validReports)
                         || isDecidableAfterRecovery(batch.getState(), partition, validReports))) {
+            if (validReports.stream()
+                    .anyMatch(report -> mayFollowLostForcedElection(partition, report, validReports))) {
+                logAmbiguousReports(partitionId, validReports);
+                return;
+            }
             List<Report> candidates = validReports.stream()
                     .filter(report ->
                             !report.incomplete() || isEvidence(batch.getState(), partitionId, partition, report))
-                    .filter(report -> !mayFollowLostForcedElection(partition, report, validReports))
                     .toList();
             completeElection(batch, partitionId, selectHighest(batch, partition, candidates), ElectionKind.RECOVERY);
+        }
+    }
+
+    private void logAmbiguousReports(PartitionId partitionId, List<Report> validReports) {
+        if (ambiguousPartitionIds.add(partitionId)) {
+            LOG.error(
+                    "Electing no leader for partition={}: one log has an epoch that the recovered metadata lacks, and two others are longer, so each may lack acknowledged records; run 'epochlog partition force-election', then 'epochlog quarantine restore'; reports={}",
+                    partitionId,
+                    validReports);
         }
     }
 
@@ -108,17 +123,14 @@ final class RecoveryElections {
 
     /**
      * R16: an election that is forced while one broker runs is lost with that broker's image. Its log then has the highest epoch but
-     * lacks committed records, and would lead without an offset gap. If all other logs are intact and none has that epoch, the
-     * epoch committed nothing, and the highest of them is complete. Two must be longer: a log from a backup passes as intact, and
-     * one longer log is usual after a clean election.
+     * lacks committed records, and would lead without an offset gap. A clean election yields the same reports if its follower was
+     * restored from a backup, and that log then has the only copy of committed records. Only a forced election is safe in both cases.
+     * Two logs must be longer, because one longer log is usual after a clean election.
      */
     private static boolean mayFollowLostForcedElection(
             PartitionState partition, Report report, List<Report> validReports) {
         LogPosition position = report.position();
-        LineageEntry lastStart = partition.lastStart();
-        if (!partition.hasRecoveredMember()
-                || position.epoch()
-                        <= Math.max(partition.lastForcedEpoch(), lastStart == null ? -1 : lastStart.epoch())) {
+        if (!isEpochLost(partition, position.epoch())) {
             return false;
         }
         List<Report> olderEpochReports = validReports.stream()
@@ -129,6 +141,13 @@ final class RecoveryElections {
                                 .filter(other -> other.position().offset() > position.offset())
                                 .count()
                         >= 2;
+    }
+
+    /** R16: returns whether {@code epoch} began after the image from which {@code partition} was recovered. */
+    private static boolean isEpochLost(PartitionState partition, int epoch) {
+        LineageEntry lastStart = partition.lastStart();
+        return partition.hasRecoveredMember()
+                && epoch > Math.max(partition.lastForcedEpoch(), lastStart == null ? -1 : lastStart.epoch());
     }
 
     /** R8: every replica has reported and one report is credible, or the second credible report is old enough. */
@@ -208,6 +227,9 @@ final class RecoveryElections {
                         ControllerError.NO_ELIGIBLE_LEADER,
                         "brokerId=" + request.brokerId() + " is not among the live replicas " + liveReplicas);
             }
+            if (!isOffsetsLog(batch.getImage(), partitionId)) {
+                requireLostEpoch(partition, leader, validReports);
+            }
         } else if (liveReplicas.isEmpty()) {
             throw new RequestException(
                     ControllerError.NO_ELIGIBLE_LEADER, "none of replicas=" + partition.replicas() + " is live");
@@ -228,14 +250,41 @@ final class RecoveryElections {
     }
 
     /**
+     * R16: a forced leader truncates its log to the lineage. If both lack an epoch, the leader keeps its uncommitted records at
+     * offsets where that epoch committed others.
+     */
+    private static void requireLostEpoch(
+            PartitionState partition, BrokerIncarnation leader, List<Report> validReports) {
+        int highestEpoch = validReports.stream()
+                .mapToInt(report -> report.position().epoch())
+                .max()
+                .orElse(-1);
+        List<Integer> brokerIds = validReports.stream()
+                .filter(report -> report.position().epoch() == highestEpoch)
+                .map(report -> report.sender().brokerId())
+                .toList();
+        if (isEpochLost(partition, highestEpoch) && !brokerIds.contains(leader.brokerId())) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER,
+                    "brokerId=" + leader.brokerId() + " and the recovered metadata lack epoch=" + highestEpoch
+                            + ", so that broker could serve other records at acknowledged offsets; elect one of brokerIds="
+                            + brokerIds);
+        }
+    }
+
+    private static boolean isOffsetsLog(MetadataImage image, PartitionId partitionId) {
+        Topic topic = image.findTopic(partitionId.topicId());
+        return topic != null && topic.isInternal();
+    }
+
+    /**
      * A stale offsets log returns groups to earlier commits, whereas an incomplete or empty one has no commit for some. Such a log
      * is a candidate only if every replica has reported one. A credible log has every committed record, so it is complete.
      */
     private static List<Report> listForcedCandidates(
             WriteBatch batch, PartitionId partitionId, List<Report> validReports) {
         PartitionState partition = batch.getPartition(partitionId);
-        Topic topic = batch.getImage().findTopic(partitionId.topicId());
-        boolean isOffsetsLog = topic != null && topic.isInternal();
+        boolean isOffsetsLog = isOffsetsLog(batch.getImage(), partitionId);
         if (validReports.stream()
                 .noneMatch(report -> report.incomplete()
                         || (isOffsetsLog
@@ -296,6 +345,7 @@ final class RecoveryElections {
     void pruneReports(ControllerState state) {
         Set<PartitionId> leaderless = state.getPartitionIndex().leaderless();
         incompleteLogs.keySet().retainAll(leaderless);
+        ambiguousPartitionIds.retainAll(leaderless);
         if (reports.size() > leaderless.size()) {
             reports.keySet().removeIf(partitionId -> !leaderless.contains(partitionId));
         }

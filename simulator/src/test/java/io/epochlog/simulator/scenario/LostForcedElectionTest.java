@@ -6,6 +6,11 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,8 +19,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Broker C is forced to lead while it runs alone. The controllers and its copy of the metadata are then lost, but not its log. */
+/**
+ * After a recovery, only broker C's log has the last epoch, and the other two are longer. Either C was forced to lead and lacks
+ * acknowledged records, or B was restored from a backup and C has their only copy.
+ */
 final class LostForcedElectionTest {
     private final ClusterScenario scenario = new ClusterScenario();
 
@@ -26,22 +35,62 @@ final class LostForcedElectionTest {
         assertThat(scenario.connectClient(A).deleteRecords(13)).isEqualTo("logStartOffset=13");
 
         loseForcedElection(false);
+        forceElectionOfOfflinePartition();
 
-        scenario.waitUntil(() -> scenario.getState().isEpochStarted());
+        assertThat(commitNextRecord()).isGreaterThanOrEqualTo(OffsetGap.OFFSET_INCREMENT);
         assertThat(scenario.getState().minLogStartOffset()).isEqualTo(13);
-        scenario.waitUntil(scenario.cluster::isHealthy);
-        assertThat(scenario.getLog(scenario.getLeaderId()).getLogStartOffset()).isEqualTo(13);
-        assertThat(commitNextRecord()).isEqualTo(21);
+        assertThat(scenario.getState().offsetGaps())
+                .extracting(OffsetGap::deletedOffset)
+                .containsExactly(13L);
+        assertThat(scenario.readBatches(C))
+                .filteredOn(batch -> batch.iterator().hasNext())
+                .allMatch(batch -> batch.baseOffset() >= 13)
+                .hasSize(1);
     }
 
     @Test
-    void committedOffsetsAreNotReused() {
+    void committedOffsetsAreNotReused() throws IOException {
         commitRecordsWithoutForcedLeader();
 
         loseForcedElection(false);
+        forceElectionOfOfflinePartition();
 
-        scenario.waitUntil(scenario.cluster::isHealthy);
-        assertThat(commitNextRecord()).isEqualTo(21);
+        assertThat(commitNextRecord()).isGreaterThanOrEqualTo(OffsetGap.OFFSET_INCREMENT);
+        assertThat(scenario.getState().offsetGaps())
+                .extracting(OffsetGap::startOffset)
+                .containsExactly(4L);
+        assertThat(scenario.listQuarantinedRanges(B)).isEqualTo(List.of("[4,13)", "[13,21)"));
+    }
+
+    @Test
+    void recordsOfACleanElectionSurviveTheRestoreOfTheirSecondReplica() throws IOException {
+        restoreFollowerOfCleanElection();
+
+        recoverWithoutNewestImage(false);
+        forceElectionOfOfflinePartition();
+
+        assertThat(commitNextRecord()).isGreaterThanOrEqualTo(OffsetGap.OFFSET_INCREMENT);
+        assertThat(scenario.getState().offsetGaps())
+                .extracting(OffsetGap::startOffset)
+                .containsExactly(7L);
+        assertThat(scenario.listQuarantinedRanges(C)).isEmpty();
+    }
+
+    /** No running node has evidence of the epoch of broker C. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void committedOffsetsAreNotReusedIfTheOnlyLogWithTheirEpochIsDown() {
+        Scenario.runSetUp(() -> {
+            restoreFollowerOfCleanElection();
+            recoverWithoutNewestImage(false);
+            scenario.runForMs(2_000);
+            scenario.getNode(C).kill();
+            scenario.runForMs(2_000);
+            return scenario;
+        });
+
+        scenario.forceElection(3, A);
+        scenario.runForMs(2_000);
     }
 
     @Test
@@ -52,6 +101,37 @@ final class LostForcedElectionTest {
 
         scenario.runForMs(10_000);
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
+    }
+
+    private void forceElectionOfOfflinePartition() {
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(PARTITION_ID, A)))
+                .isInstanceOfSatisfying(
+                        ControllerReply.Failure.class,
+                        failure -> assertThat(failure.message()).endsWith("elect one of brokerIds=[2]"));
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(PARTITION_ID, -1)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.awaitLeader(3, C);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    private void restoreFollowerOfCleanElection() {
+        scenario.commitRecords(A, 4);
+        scenario.runForMs(2_000);
+        scenario.partitionNode(A, List.of(C));
+        scenario.sendRecords(A, 10);
+        scenario.awaitLog("1:[0,14)", A, B);
+        scenario.getNode(B).kill();
+        scenario.getNode(A).kill();
+        SimulatedDisk.Snapshot backup = scenario.getNode(B).getDisk().captureSnapshot();
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.awaitLeader(2, C);
+        scenario.startBrokers(B);
+        scenario.waitUntil(() -> scenario.isEpochCommitted(C, PARTITION_ID));
+        scenario.commitRecords(C, 3);
+        scenario.getNode(B).kill();
+        scenario.getNode(B).getDisk().restoreSnapshot(backup);
     }
 
     private long commitNextRecord() {
@@ -70,6 +150,10 @@ final class LostForcedElectionTest {
         scenario.runForMs(2_000);
         scenario.forceElection(2, C, A, B);
         scenario.runForMs(500);
+        recoverWithoutNewestImage(wipesFirstLeader);
+    }
+
+    private void recoverWithoutNewestImage(boolean wipesFirstLeader) {
         scenario.getNode(C).kill();
         try {
             scenario.getNode(C).getDisk().replaceFile("metadata/image", ByteBuffer.allocate(100));
