@@ -109,3 +109,9 @@ It failed in two of about ten runs, with no pruned epoch. The controller merges 
 170 changes gave about 69 epochs, and 64 are kept. It now waits for each change. Its assertions are unchanged.
 
 Wrong guess: that an earlier checkpoint satisfied its wait. It still failed after waiting for the segment's deletion.
+
+## `ControllerGrowthTest`
+
+It failed in CI at 18.4 s against 15 s, beside seven other clusters. Its limit leaves 10 s for six JVMs to start and register. On eight cores of its own that
+took 8.3 s, and beside ten busy loops 11.1 s, which failed in the same way. In both logs the time went into the JVMs' start-up; no node waited for a timeout.
+The nodes' logs from CI were not kept. The class now has the tag `exclusive`, and runs alone. Its limits and workload are unchanged.
