@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -21,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** R16: the brokers' copies of the metadata, and the members of their majority. */
 class BrokerQuorumTest {
@@ -216,6 +219,57 @@ class BrokerQuorumTest {
         disk.setCapacityBytes(1 << 20);
         assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
         assertThat(disk.getOpenFileCount()).isEqualTo(1);
+    }
+
+    @Test
+    void replacementAfterRecoveryDoesNotFenceAnIsolatedMember() {
+        ControllerRequest election = new ControllerRequest.ForceElection(recoverWithIsolatedIsr(false), 3);
+        cluster.startBrokers(4 + AliasedNetwork.DUPLICATE_OFFSET);
+
+        assertThat(((ControllerReply.Failure) cluster.sendRequest(election)).message())
+                .contains("must persist the recovered metadata, and brokers [5] are down");
+    }
+
+    @Test
+    void refusesForcedElectionAfterRecoveryWhileADecommissioningMemberIsIsolated() {
+        ControllerRequest election = new ControllerRequest.ForceElection(recoverWithIsolatedIsr(true), 3);
+
+        assertThat(cluster.getError(election)).isEqualTo(ControllerError.TIMED_OUT);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void replacementAfterRecoveryDoesNotFenceADecommissioningMember() {
+        ControllerRequest election = new ControllerRequest.ForceElection(recoverWithIsolatedIsr(true), 3);
+        cluster.startBrokers(4 + AliasedNetwork.DUPLICATE_OFFSET);
+        cluster.waitUntil(() -> cluster.getImage().getHistory().isGenerationStable());
+
+        assertThat(cluster.getError(election)).isEqualTo(ControllerError.TIMED_OUT);
+    }
+
+    /** Brokers 4 and 5 form the ISR. They take part in the recovery, and lose the controllers before they register. */
+    private PartitionId recoverWithIsolatedIsr(boolean decommissionsFollower) {
+        cluster.startBrokers(4, 5, 6);
+        PartitionId partitionId = cluster.createPartition(4, 5, 3);
+        cluster.killBrokers(3);
+        cluster.waitUntil(() -> cluster.listIsrIds(partitionId).equals(List.of(4, 5)));
+        if (decommissionsFollower) {
+            cluster.getBroker(4).changesIsr = false;
+            cluster.sendRequest(new ControllerRequest.Decommission(5));
+            cluster.waitUntil(() ->
+                    !cluster.getImage().getHistory().quorum().listBrokerIds().contains(5));
+        }
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        runRecovery(9001).join();
+        cluster.simulation.getNode(9001).kill();
+        for (int controllerId : TestCluster.CONTROLLER_IDS) {
+            List.of(4, 5).forEach(brokerId -> cluster.simulation.getNetwork().partition(brokerId, controllerId));
+            cluster.startController(controllerId);
+        }
+        cluster.waitUntil(() -> cluster.controllers.values().stream().allMatch(ControllerNode::isCaughtUp));
+        cluster.runForMs(5_000);
+        cluster.startBrokers(3);
+        return partitionId;
     }
 
     private List<Integer> listMemberIds() {

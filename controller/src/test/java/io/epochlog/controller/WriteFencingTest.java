@@ -121,6 +121,21 @@ class WriteFencingTest {
         assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.TIMED_OUT);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void replacementOnACurrentCopyDoesNotFenceAnIsolatedMember() {
+        isolateBrokers(1, 2, 3);
+        TestBroker original = cluster.getBroker(1);
+        TestBroker replacement = cluster.getBroker(1 + AliasedNetwork.DUPLICATE_OFFSET);
+        replacement.clusterId = original.clusterId;
+        replacement.directoryId = original.directoryId;
+        replacement.walPosition = original.walPosition;
+        replacement.metadataIndex = original.metadataIndex;
+        cluster.startBrokers(1 + AliasedNetwork.DUPLICATE_OFFSET);
+
+        assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.TIMED_OUT);
+    }
+
     /** The controllers receive the same segments as after the exit of these brokers. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
