@@ -17,7 +17,7 @@ two replaced members and a silent one. They now expect the refusal, and declare 
 **Still open.** An ISR whose members were all replaced counts as fenced. A refusal would be permanent, because a live broker cannot be declared lost,
 and a partition that lost all its disks could never be forced. `refusesDeletionIfEveryRunningMemberHasAReplacement` is expected to fail.
 
-One replacement suffices [on a current copy of the disk](bug-copied-disk-fenced-running-isr.md). It also passes as the member if it is that broker's first
+One replacement can suffice [on a current copy of the disk](bug-copied-disk-fenced-running-isr.md). It also passes as the member if it is that broker's first
 registration after `cluster recover`, which keeps no directory IDs. The request then still waits for the other isolated member to persist the recovered metadata,
 unless that member has left the brokers' majority, as in a decommissioning. `BrokerQuorumTest` shows both cases with simulated brokers, and
 `replacementAfterRecoveryDoesNotFenceADecommissioningMember` is expected to fail. No fix was attempted.

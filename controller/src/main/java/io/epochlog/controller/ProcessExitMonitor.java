@@ -7,6 +7,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
@@ -45,7 +46,7 @@ final class ProcessExitMonitor {
                 if (process != null) {
                     process.closeConnection();
                 }
-                process = new MonitoredProcess(processId);
+                process = new MonitoredProcess(processId, broker, getRelocationIncarnation(broker));
                 processesByBrokerId.put(brokerId, process);
             }
             process.connectIfDue(broker);
@@ -58,15 +59,31 @@ final class ProcessExitMonitor {
         return process != null && process.processId.equals(processId) && process.exitObserved;
     }
 
+    /** Returns the last incarnation of {@code broker} that changed its peer endpoint without an observed exit, or -1. */
+    long getRelocationIncarnation(BrokerState broker) {
+        MonitoredProcess process = processesByBrokerId.get(broker.identity().brokerId());
+        if (process == null) {
+            return -1;
+        }
+        return process.exitObserved
+                        || process.peerEndpoint.equals(broker.profile().peerEndpoint())
+                ? process.relocationIncarnation
+                : broker.identity().incarnation();
+    }
+
     private final class MonitoredProcess implements PeerListener {
         private final UUID processId;
+        private final Endpoint peerEndpoint;
+        private final long relocationIncarnation;
         private @Nullable PeerConnection connection;
         private long nextConnectMs = Long.MIN_VALUE;
         private boolean probeAnswered;
         private boolean exitObserved;
 
-        MonitoredProcess(UUID processId) {
+        MonitoredProcess(UUID processId, BrokerState broker, long relocationIncarnation) {
             this.processId = processId;
+            this.relocationIncarnation = relocationIncarnation;
+            peerEndpoint = broker.profile().peerEndpoint();
         }
 
         /** Also connects after a FIN, which a restarting proxy can have sent. */

@@ -177,7 +177,7 @@ final class WriteFencing {
         Set<Integer> informedIds = listInformedIds(state, changeIndex);
         return isrs.stream()
                 .map(isr -> isr.stream()
-                        .filter(member -> !isDiskReplaced(state, member))
+                        .filter(member -> !isDiskReplaced(state, member) && !isRelocated(state, member))
                         .toList())
                 .filter(isr -> !isr.isEmpty()
                         && isr.stream()
@@ -193,6 +193,12 @@ final class WriteFencing {
     private static boolean isDiskReplaced(ControllerState state, BrokerIncarnation member) {
         BrokerEvidence evidence = state.findEvidence(member.brokerId());
         return evidence != null && evidence.losses().diskIncarnation() > member.incarnation();
+    }
+
+    /** A successor at another endpoint can run on a copy of the disk, so it counts like one on another disk. */
+    private boolean isRelocated(ControllerState state, BrokerIncarnation member) {
+        BrokerState broker = state.getImage().findBroker(member.brokerId());
+        return broker != null && exitMonitor.getRelocationIncarnation(broker) > member.incarnation();
     }
 
     /** A refused connection alone shows nothing, because a firewall can reject those to a running process. */

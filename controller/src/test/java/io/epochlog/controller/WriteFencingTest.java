@@ -122,16 +122,25 @@ class WriteFencingTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void replacementOnACurrentCopyDoesNotFenceAnIsolatedMember() {
-        isolateBrokers(1, 2, 3);
-        TestBroker original = cluster.getBroker(1);
-        TestBroker replacement = cluster.getBroker(1 + AliasedNetwork.DUPLICATE_OFFSET);
-        replacement.clusterId = original.clusterId;
-        replacement.directoryId = original.directoryId;
-        replacement.walPosition = original.walPosition;
-        replacement.metadataIndex = original.metadataIndex;
-        cluster.startBrokers(1 + AliasedNetwork.DUPLICATE_OFFSET);
+        replaceIsolatedMemberWithCopy();
+        assertRefused(deletion, "[2, 3]");
+        cluster.failOverController();
+        assertRefused(deletion, "[2, 3]");
+
+        cluster.sendRequest(
+                new ControllerRequest.DeclareLost(cluster.getBroker(2).getIdentity()));
+        assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void replacementOnACurrentCopyDoesNotFenceAfterControllersRestartFromSnapshots() {
+        replaceIsolatedMemberWithCopy();
+        for (int entryIndex = 0; entryIndex < cluster.raftSettings.snapshotIntervalEntries(); entryIndex++) {
+            cluster.sendRequest(new ControllerRequest.AllocateProducerIds());
+        }
+        restartControllers();
 
         assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.TIMED_OUT);
     }
@@ -153,6 +162,23 @@ class WriteFencingTest {
                 disconnectNodes.accept(brokerId, controllerId);
             }
         }
+    }
+
+    private void replaceIsolatedMemberWithCopy() {
+        isolateBrokers(1, 2, 3);
+        TestBroker original = cluster.getBroker(1);
+        TestBroker replacement = cluster.getBroker(1 + AliasedNetwork.DUPLICATE_OFFSET);
+        replacement.clusterId = original.clusterId;
+        replacement.directoryId = original.directoryId;
+        replacement.walPosition = original.walPosition;
+        replacement.metadataIndex = original.metadataIndex;
+        cluster.startBrokers(1 + AliasedNetwork.DUPLICATE_OFFSET);
+    }
+
+    private void restartControllers() {
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        TestCluster.CONTROLLER_IDS.forEach(cluster::startController);
+        cluster.runForMs(5_000);
     }
 
     private void isolateBrokers(int... brokerIds) {
