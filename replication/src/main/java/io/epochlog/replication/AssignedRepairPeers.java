@@ -14,6 +14,7 @@ import io.epochlog.storage.RepairPeers;
 import io.epochlog.storage.RepairSource;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +29,20 @@ public final class AssignedRepairPeers implements RepairPeers {
 
     /** Also starts to answer the other brokers' requests from {@code localSource}. */
     public AssignedRepairPeers(
-            NodeRuntime runtime, ControllerChannel controller, LocalReplicas replicas, RepairSource localSource) {
+            NodeRuntime runtime,
+            ControllerChannel controller,
+            LocalReplicas replicas,
+            RepairSource localSource,
+            LongSupplier restoreIncarnation) {
         this.runtime = runtime;
         this.controller = controller;
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
             RepairResponder responder = new RepairResponder(
-                    connection, localSource, runtime.loop(), new LogCompleteness(controller, replicas));
+                    connection,
+                    localSource,
+                    runtime.loop(),
+                    new LogCompleteness(controller, replicas, restoreIncarnation));
             runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
             return responder;
         });

@@ -24,6 +24,7 @@ final class StartupVerifier {
     private static final int MAX_FULL_CHECK_COUNT = 2;
     private static final long ALL_CHECKS_TIMEOUT_MS = 500;
     private static final long POLL_INTERVAL_MS = 10;
+    private static final long PENDING_INCARNATION = Long.MAX_VALUE;
 
     /**
      * A change of a segment's inode can also be a chown, on every broker. So after this time its check continues in the
@@ -43,6 +44,7 @@ final class StartupVerifier {
     private final ChangedExtentSearch extentSearch;
     private final boolean copied;
     private BooleanSupplier findingsSaved = () -> true;
+    private long restoreIncarnation;
     private boolean started;
     private boolean renewalScheduled;
 
@@ -71,6 +73,7 @@ final class StartupVerifier {
         extentSearch = new ChangedExtentSearch(context, journal.getState(), verifiedTimes.extentTimeMs());
         extentSearch.awaitResult(_ -> journal.getCheckpointer().enableCleanup());
         copied = !CopyMarker.listCopiedMarkers(context.disk()).isEmpty();
+        restoreIncarnation = copied ? PENDING_INCARNATION : RestoreIncarnationMarker.readIncarnation(context.disk());
         if (copied) {
             LOG.warn("The data directory is a copy; each replica is read in full before it joins its ISR");
         }
@@ -95,6 +98,16 @@ final class StartupVerifier {
         }
     }
 
+    long getRestoreIncarnation() {
+        return restoreIncarnation;
+    }
+
+    void recordIncarnation(long incarnation) {
+        if (restoreIncarnation == PENDING_INCARNATION) {
+            restoreIncarnation = incarnation;
+        }
+    }
+
     /** {@code condition} states whether all reported damage is in the {@link ScrubStateFile}. */
     void setFindingsSavedCondition(BooleanSupplier condition) {
         findingsSaved = condition;
@@ -114,10 +127,12 @@ final class StartupVerifier {
     /** The markers stay until all checks are complete and their findings are durable, so that an earlier crash repeats them. */
     private void renewMarkerAfterChecks() {
         if (newestFileChecks.runningCount + changedSegmentChecks.runningCount + fullChecks.runningCount > 0
+                || restoreIncarnation == PENDING_INCARNATION
                 || !findingsSaved.getAsBoolean()) {
             context.loop().scheduleMs(POLL_INTERVAL_MS, this::renewMarkerAfterChecks);
         } else {
-            context.threads().getMaintenanceThread().execute(this::renewMarker);
+            long incarnation = restoreIncarnation;
+            context.threads().getMaintenanceThread().execute(() -> renewMarker(incarnation));
         }
     }
 
@@ -169,8 +184,11 @@ final class StartupVerifier {
         });
     }
 
-    private void renewMarker() {
+    private void renewMarker(long incarnation) {
         try {
+            if (copied) {
+                RestoreIncarnationMarker.writeIncarnation(context.disk(), incarnation);
+            }
             VerificationMarker.deleteMarkers(context.disk());
             CopyMarker.renewMarker(context.disk());
         } catch (IOException e) {

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -162,6 +163,71 @@ final class DamageTest {
         assertThat(scenario.getLog(B).getLogEndOffset()).isEqualTo(3);
         assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(6);
         assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isEmpty();
+    }
+
+    @ParameterizedTest(name = "flagged={0}, restarted={1}")
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void restoredMemberIsNoEvidenceThatADamagedBatchIsUncommitted(boolean flagged, boolean restarted) {
+        SimulatedDisk disk = scenario.getNode(B).getDisk();
+        disk.restoreSnapshot(commitAfterUnrecordedBackup());
+        if (flagged) {
+            disk.deleteTree("metadata/image");
+        }
+        List<String> copiedMarkers = disk.listFiles("wal/created-");
+
+        startWithDamagedOnlyCopy();
+        if (restarted) {
+            assertThat(disk.listFiles("wal/created-")).doesNotContainAnyElementsOf(copiedMarkers);
+            checkpointAndRestart(List.of(B));
+            scenario.runForMs(30_000);
+        }
+
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(6);
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isEmpty();
+        assertThat(scenario.cluster.getCount("controller_disk_losses_total")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void memberOnABlockSnapshotIsNoEvidenceThatADamagedBatchIsUncommitted() {
+        boolean hasLostRecords = Scenario.runSetUp(() -> {
+            scenario.getNode(B).getDisk().restoreBlockSnapshot(commitAfterUnrecordedBackup());
+            try {
+                startWithDamagedOnlyCopy();
+                return false;
+            } catch (AssertionError violation) {
+                assertThat(violation)
+                        .hasMessageStartingWith("P1 ")
+                        .hasMessageContaining("logEndOffset=3 lacks records");
+                return true;
+            }
+        });
+        assertThat(hasLostRecords).isFalse();
+    }
+
+    @Test
+    void restoredMembersThatRejoinedShowThatADamagedBatchIsUncommitted() {
+        for (int brokerId : List.of(B, C)) {
+            scenario.runForMs(1_000);
+            scenario.getNode(brokerId).kill();
+            SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+            disk.restoreSnapshot(disk.captureSnapshot());
+            scenario.recoverBrokers(brokerId);
+            scenario.waitUntil(() -> !disk.listFiles("wal/restored-").isEmpty());
+        }
+
+        leaderDiscardsDamagedBatchThatNoFollowerReceived();
+    }
+
+    /** Returns a backup of B that lacks offsets 2 to 5, and is not below the WAL position that the controllers recorded. */
+    private SimulatedDisk.Snapshot commitAfterUnrecordedBackup() {
+        shrinkIsrToTwoMembers();
+        scenario.runForMs(1_000);
+        stopControllers();
+        SimulatedDisk.Snapshot backup = scenario.getNode(B).getDisk().captureSnapshot();
+        commitAndKillMembers();
+        SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
+        return backup;
     }
 
     private void restartAroundFinalization() {
@@ -380,6 +446,10 @@ final class DamageTest {
 
     private void loseOnlyCopyAboveHighWatermark() {
         emptyOnlyOtherMember();
+        startWithDamagedOnlyCopy();
+    }
+
+    private void startWithDamagedOnlyCopy() {
         checkpointAndRestart(List.of(A));
         assertThat(scenario.getHighWatermark(A)).isLessThan(3);
         flipBit(A, Scenario.PARTITION_ID, 3);
@@ -389,17 +459,25 @@ final class DamageTest {
     }
 
     private void emptyOnlyOtherMember() {
+        shrinkIsrToTwoMembers();
+        commitAndKillMembers();
+        scenario.getNode(B).getDisk().wipe();
+    }
+
+    private void shrinkIsrToTwoMembers() {
         commitBatches(1);
         scenario.getNode(C).kill();
         commitBatches(1);
         scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+    }
+
+    private void commitAndKillMembers() {
         scenario.getNode(B).pause();
         IntStream.range(0, 4).forEach(_ -> scenario.sendRecords(A, 1));
         scenario.runForMs(50);
         scenario.getNode(B).resume();
         scenario.waitUntil(() -> scenario.getHighWatermark(A) == 6);
         List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).kill());
-        scenario.getNode(B).getDisk().wipe();
     }
 
     private void commitBatches(int batchCount) {
