@@ -27,4 +27,4 @@ at every recreation, so that was not built. Such members now receive each record
 
 **Cost.** A correct member without that evidence gets one refusal, and its uncommitted records again. After an empty topic's recreation,
 Java and librdkafka members of all three protocols received their 200 records twice, and Java's `commitSync()` threw once. No stored
-offset is lowered. If the new topic's log start is already above 0, the stored offset 0 leaves the position to `auto.offset.reset`.
+offset is lowered. The second fix caused [a regression](bug-start-offset-below-log-start.md), and is undone for topics with retention.

@@ -147,8 +147,15 @@ record RecreatedTopicGuard(
                 && !machine.getDeletedOffsets().lacksEpoch(commit.topicName(), entry.partitionIndex());
     }
 
+    /**
+     * With retention, the log start is unknown, so a refusal could send a correct member to {@code auto.offset.reset}. An
+     * unknown offset in the deleted topic then counts as verifiable.
+     */
     private boolean followsVerifiableOffset(OffsetChange commit, CommittedOffset entry) {
-        return machine.getDeletedOffsets().isOffsetVerifiable(commit.topicName(), entry.partitionIndex());
+        DeletedOffsets deletedOffsets = machine.getDeletedOffsets();
+        return machine.getTopics().mayHaveExpiredRecords(commit.topicId())
+                ? !deletedOffsets.lacksEpoch(commit.topicName(), entry.partitionIndex())
+                : deletedOffsets.isOffsetVerifiable(commit.topicName(), entry.partitionIndex());
     }
 
     /**
@@ -164,7 +171,9 @@ record RecreatedTopicGuard(
         latest.values().removeIf(entry -> entry.offset() < 0);
         indexes.stream()
                 .filter(index -> !latest.containsKey(index))
-                .forEach(index -> commit.offsets().add(new CommittedOffset(index, 0, -1, "")));
+                .forEach(index -> commit.offsets()
+                        .add(new CommittedOffset(
+                                index, machine.getTopics().getMinLogStartOffset(commit.topicId(), index), -1, "")));
     }
 
     private Map<Integer, CommittedOffset> findStoredOffsets(OffsetChange commit, List<Integer> partitionIndexes) {

@@ -113,6 +113,17 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? -1 : state.getFinalReplicas().getFirst();
     }
 
+    /** Returns the offset below which DeleteRecords has removed the records of a partition of this catalog. */
+    long getMinLogStartOffset(Uuid topicId, int partitionIndex) {
+        return Objects.requireNonNull(image.findPartition(new PartitionId(toUuid(topicId), partitionIndex)))
+                .minLogStartOffset();
+    }
+
+    /** Returns whether retention can have moved a log start of this catalog's topic above {@link #getMinLogStartOffset}. */
+    boolean mayHaveExpiredRecords(Uuid topicId) {
+        return Objects.requireNonNull(image.findTopic(toUuid(topicId))).config().mayHaveExpiredRecords();
+    }
+
     OffsetGaps getGaps(String topicName, int partitionIndex) {
         Topic topic = image.findTopic(topicName);
         PartitionState state = topic == null ? null : image.findPartition(new PartitionId(topic.id(), partitionIndex));

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.groups.KnownGroupIssuesTest.PromiseViolation;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.TopicConfig;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -22,6 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RecreatedTopicTest {
     private static final int NO_EPOCH = -1;
     private static final int FIRST_EPOCH = 8;
+    private static final TopicConfig RETENTION_CONFIG = new TopicConfig(Map.of("retention.bytes", "1"));
 
     private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
     private final OffsetClient client =
@@ -399,6 +403,82 @@ class RecreatedTopicTest {
         assertNewEpochIsRefused();
     }
 
+    @ParameterizedTest
+    @CsvSource({"range, -1", "range, 8", "cooperative-sticky, -1", "cooperative-sticky, 8"})
+    void storesLogStartOffsetAfterRecordDeletion(String assignorName, int leaderEpoch) {
+        joinWithAssignor(assignorName);
+        recreateTopic(FIRST_EPOCH);
+        deleteRecords(10);
+
+        assertThat(commitAsMember(500, leaderEpoch)).isNotEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(10L, 0L);
+    }
+
+    @Test
+    void storesLogStartOffsetForKip848MemberAfterRecordDeletion() {
+        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
+                .memberEpoch();
+        recreateTopic(FIRST_EPOCH);
+        deleteRecords(10);
+
+        assertThat(commitOffset("first", memberEpoch, 500, FIRST_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(client.fetchOffsets()).containsExactly(10L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"range", "cooperative-sticky"})
+    void acceptsFirstCommitWithNewEpochInTopicWithRetention(String assignorName) {
+        joinWithAssignor(assignorName);
+        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
+
+        assertThat(commitAsMember(500, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(500L);
+    }
+
+    @Test
+    void acceptsFirstCommitOfKip848MemberInTopicWithRetention() {
+        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
+                .memberEpoch();
+        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
+
+        assertThat(commitOffset("first", memberEpoch, 500, FIRST_EPOCH)).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(500L);
+    }
+
+    @Test
+    void refusesNewEpochAfterOffsetWithoutEpochInTopicWithRetention() {
+        joinWithAssignor("range");
+        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
+        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
+
+        assertNewEpochIsRefused();
+    }
+
+    /** The member has started at the deleted topic's end, offset 100, without a commit. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void refusesNewEpochAfterUncommittedPositionInTopicWithRetention() {
+        joinWithAssignor("range");
+        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
+
+        assertNewEpochIsRefused();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void resumesAtLogStartOffsetThatIsUnknownAtRefusal() {
+        joinWithAssignor("range");
+        recreateTopic(FIRST_EPOCH);
+        assertThat(commitAsMember(500, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        deleteRecords(10);
+
+        long offset = client.fetchOffsets().getFirst();
+        if (offset < 10) {
+            throw new PromiseViolation("offset=" + offset + " is below logStartOffset=10");
+        }
+    }
+
     @Test
     void keepsAcceptingNewEpochAfterCompactionAndFailover() {
         joinWithAssignor("range");
@@ -562,11 +642,38 @@ class RecreatedTopicTest {
         fixture.awaitResponse(member.joinAndSync());
     }
 
+    /** Applies a DeleteRecords of partition 0 to the metadata. */
+    private void deleteRecords(long offset) {
+        PartitionId partitionId =
+                new PartitionId(fixture.getImage().findTopic("events").id(), 0);
+        PartitionState state = fixture.getImage().findPartition(partitionId);
+        fixture.applyRecords(List.of(new MetadataRecord.PutPartition(
+                partitionId,
+                new PartitionState(
+                        state.replicas(),
+                        List.of(),
+                        state.leader(),
+                        0,
+                        1,
+                        state.isr(),
+                        null,
+                        -1,
+                        -1,
+                        offset,
+                        List.of()))));
+    }
+
     private void recreateTopic(int firstEpoch) {
+        recreateTopic(firstEpoch, TopicConfig.DEFAULTS);
+    }
+
+    private void recreateTopic(int firstEpoch, TopicConfig config) {
         UUID topicId = new UUID(5, 5 + firstEpoch);
         fixture.deleteTopic("events");
-        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(topicId, "events", TopicConfig.DEFAULTS, firstEpoch)));
-        fixture.applyRecords(CoordinatorFixture.describeTopic(topicId, "events", 2));
+        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(topicId, "events", config, firstEpoch)));
+        fixture.applyRecords(CoordinatorFixture.describeTopic(topicId, "events", 2).stream()
+                .filter(MetadataRecord.PutPartition.class::isInstance)
+                .toList());
     }
 
     private Errors commitAsMember(long offset, int leaderEpoch) {
