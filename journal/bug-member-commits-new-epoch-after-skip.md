@@ -27,4 +27,5 @@ at every recreation, so that was not built. Such members now receive each record
 
 **Cost.** A correct member without that evidence gets one refusal, and its uncommitted records again. After an empty topic's recreation,
 Java and librdkafka members of all three protocols received their 200 records twice, and Java's `commitSync()` threw once. No stored
-offset is lowered. The second fix caused [a regression](bug-start-offset-below-log-start.md), and is undone for topics with retention.
+offset is lowered. The second fix caused [a regression](bug-start-offset-below-log-start.md), and is undone for topics with retention
+and [beside a topic without offsets](bug-refusal-resets-other-topic.md).

@@ -17,6 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
@@ -148,14 +149,38 @@ record RecreatedTopicGuard(
     }
 
     /**
-     * With retention, the log start is unknown, so a refusal could send a correct member to {@code auto.offset.reset}. An
-     * unknown offset in the deleted topic then counts as verifiable.
+     * With retention, the log start is unknown, so a refusal could send a correct member to {@code auto.offset.reset}. So could
+     * one that discards a position without an offset. An unknown offset in the deleted topic then counts as verifiable.
      */
     private boolean followsVerifiableOffset(OffsetChange commit, CommittedOffset entry) {
         DeletedOffsets deletedOffsets = machine.getDeletedOffsets();
-        return machine.getTopics().mayHaveExpiredRecords(commit.topicId())
-                ? !deletedOffsets.lacksEpoch(commit.topicName(), entry.partitionIndex())
-                : deletedOffsets.isOffsetVerifiable(commit.topicName(), entry.partitionIndex());
+        return deletedOffsets.isOffsetVerifiable(commit.topicName(), entry.partitionIndex())
+                || (!deletedOffsets.lacksEpoch(commit.topicName(), entry.partitionIndex())
+                        && (machine.getTopics().mayHaveExpiredRecords(commit.topicId()) || mayResetOtherTopic(commit)));
+    }
+
+    /** A refusal discards a classic member's positions in every topic, also in partitions without a stored offset. */
+    private boolean mayResetOtherTopic(OffsetChange commit) {
+        ConsumerGroupMember member = machine.findConsumerMember(memberId);
+        Set<String> topicNames = Set.of();
+        if (machine.findGroup() instanceof ClassicGroup group) {
+            topicNames = group.subscribedTopics().orElse(Set.of());
+        } else if (member != null && member.useClassicProtocol()) {
+            topicNames = member.subscribedTopicNames();
+        }
+        return topicNames.stream()
+                .filter(name -> !name.equals(commit.topicName()))
+                .flatMap(name -> machine.getTopics().topicMetadata(name).stream())
+                .anyMatch(topic -> !hasAllOffsets(commit.groupId(), topic));
+    }
+
+    private boolean hasAllOffsets(String groupId, TopicMetadata topic) {
+        List<Integer> indexes =
+                IntStream.range(0, topic.partitionCount()).boxed().toList();
+        long offsetCount = offsets.findOffsets(groupId, topic.name(), topic.id(), indexes).values().stream()
+                .filter(entry -> entry.offset() >= 0)
+                .count();
+        return offsetCount == indexes.size();
     }
 
     /**
