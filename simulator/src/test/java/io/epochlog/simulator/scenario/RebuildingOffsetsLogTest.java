@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica of the offsets log has the log start of a compaction, but not the copy that follows it. */
 final class RebuildingOffsetsLogTest {
@@ -202,6 +203,24 @@ final class RebuildingOffsetsLogTest {
 
         assertThat(getLog(staleId).getLogStartOffset()).isEqualTo(2);
         assertThat(getLog(staleId).getHighWatermark()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void earliestOffsetDoesNotDecreaseInAFailoverAfterACompaction() {
+        long compactedOffset = Scenario.runSetUp(() -> {
+            compactPastOffset(0);
+            return scenario.findLeader(leaderId, partitionId).getEarliestOffset();
+        });
+        long earliestOffset = Scenario.runSetUp(() -> {
+            scenario.partitionNode(leaderId, List.of(rebuildingId, staleId));
+            scenario.getNode(leaderId).kill();
+            scenario.waitUntil(() -> getState().leader().brokerId() != leaderId
+                    && scenario.isEpochCommitted(getState().leader().brokerId(), partitionId));
+            return scenario.findLeader(getState().leader().brokerId(), partitionId)
+                    .getEarliestOffset();
+        });
+        assertThat(earliestOffset).isGreaterThanOrEqualTo(compactedOffset);
     }
 
     private void restartStaleReplica() {
