@@ -6,7 +6,12 @@
 
 **Cause.** Only a commit stores start offsets. If a heartbeat comes first, the member is assigned the new topic, finds no offset, and resets.
 
-**Open.** No fix was attempted. The likely one stores start offsets when the owner of a deleted topic is assigned its successor. It needs the
-deleted topic's name, which the metadata does not keep, or it would rewind an unrelated topic.
+**Fix.** `DeletedAssignments` remembers the names of a group's assigned topics at their deletion. The heartbeat that first assigns a
+successor stores start offsets where none exists. Nothing is refused, and no offset is lowered.
 
-**Test.** `DiscardedPositionTest.storesStartOffsetWhenKip848MemberGetsRecreatedTopic`, an expected failure.
+**Open.** A coordinator that moves after the deletion has no names, and a guess would rewind an unrelated topic. Nothing is stored at
+`group.offsets.max.bytes` either, or while only classic members of a migrating group are assigned the successor.
+
+**Test.** `DiscardedPositionTest.stores*`; `storesStartOffsetOfRecreatedTopicAfterFailover` is an expected failure.
+
+**Cost.** A member that has read the new topic before its reassignment receives its uncommitted records again.

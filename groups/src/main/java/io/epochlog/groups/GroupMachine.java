@@ -47,6 +47,7 @@ final class GroupMachine {
     private final RetainedPartitions retainedPartitions = new RetainedPartitions();
     private final MigratingPositions migratingPositions = new MigratingPositions(this);
     private final DeletedOffsets deletedOffsets = new DeletedOffsets();
+    private final DeletedAssignments deletedAssignments = new DeletedAssignments(this);
     private final SilentMembers silentMembers;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
@@ -153,6 +154,7 @@ final class GroupMachine {
         manager.onMetadataUpdate(delta, getTopics());
         regexes.handleTopicChanges(delta);
         deletedOffsets.handleTopicChanges(delta);
+        deletedAssignments.handleTopicChanges(delta);
         if (findGroup() instanceof ClassicGroup group
                 && delta.changedTopicIds().stream()
                         .anyMatch(topicId -> group.isSubscribedToTopic(
@@ -259,6 +261,10 @@ final class GroupMachine {
         return migratingPositions;
     }
 
+    DeletedAssignments getDeletedAssignments() {
+        return deletedAssignments;
+    }
+
     DeletedOffsets getDeletedOffsets() {
         return deletedOffsets;
     }
@@ -312,6 +318,7 @@ final class GroupMachine {
                 + regexes.getHeapBytes()
                 + retainedPartitions.getHeapBytes()
                 + deletedOffsets.getHeapBytes()
+                + deletedAssignments.getHeapBytes()
                 + migratingPositions.getHeapBytes()
                 + (findGroup() instanceof ConsumerGroup group
                         ? (long) SUBSCRIBED_TOPIC_BYTES

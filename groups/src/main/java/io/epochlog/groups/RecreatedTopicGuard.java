@@ -46,7 +46,7 @@ record RecreatedTopicGuard(
                     _ -> true,
                     member.useClassicProtocol() ? Errors.REBALANCE_IN_PROGRESS : Errors.OFFSET_OUT_OF_RANGE);
             if (mayHaveSkipped) {
-                addStartOffsets(commit);
+                addStartOffsets(machine.getTopics(), offsets, commit);
             }
         } else if (member != null) {
             checkMigratingCommit(commit);
@@ -62,7 +62,7 @@ record RecreatedTopicGuard(
                         commit,
                         entry -> partitions.contains(new TopicPartition(commit.topicName(), entry.partitionIndex())),
                         Errors.ILLEGAL_GENERATION)) {
-            addStartOffsets(commit);
+            addStartOffsets(machine.getTopics(), offsets, commit);
             machine.getRetainedPartitions().fenceMember(memberId);
         }
     }
@@ -75,7 +75,7 @@ record RecreatedTopicGuard(
                 entry -> retained.containsPartition(commit.topicName(), entry.partitionIndex());
         Errors error = commit.offsets().stream().anyMatch(isRetained) ? Errors.ILLEGAL_GENERATION : selectError(group);
         if (refuseUnprovenPositions(commit, entry -> isRecreated || isRetained.test(entry), error)) {
-            addStartOffsets(commit);
+            addStartOffsets(machine.getTopics(), offsets, commit);
             if (error == Errors.ILLEGAL_GENERATION) {
                 retained.fenceMember(memberId);
             }
@@ -119,6 +119,7 @@ record RecreatedTopicGuard(
         boolean hasFirstEpoch =
                 topics.getFirstEpoch(topics.topicMetadata(commit.topicId()).orElseThrow()) > 0;
         Map<Integer, CommittedOffset> stored = findStoredOffsets(
+                offsets,
                 commit,
                 commit.offsets().stream().map(CommittedOffset::partitionIndex).toList());
         Set<Integer> refusedIndexes = candidates.stream()
@@ -187,21 +188,21 @@ record RecreatedTopicGuard(
      * The rebalance discards every member's positions, and {@code auto.offset.reset=latest} would then skip records. KafkaJS
      * commits a negative offset for none.
      */
-    private void addStartOffsets(OffsetChange commit) {
-        List<Integer> indexes = IntStream.range(0, machine.getTopics().getPartitionCount(commit.topicName()))
+    static void addStartOffsets(TopicCatalog topics, OffsetStore offsets, OffsetChange commit) {
+        List<Integer> indexes = IntStream.range(0, topics.getPartitionCount(commit.topicName()))
                 .boxed()
                 .toList();
-        Map<Integer, CommittedOffset> latest = new HashMap<>(findStoredOffsets(commit, indexes));
+        Map<Integer, CommittedOffset> latest = new HashMap<>(findStoredOffsets(offsets, commit, indexes));
         commit.offsets().forEach(entry -> latest.put(entry.partitionIndex(), entry));
         latest.values().removeIf(entry -> entry.offset() < 0);
         indexes.stream()
                 .filter(index -> !latest.containsKey(index))
                 .forEach(index -> commit.offsets()
-                        .add(new CommittedOffset(
-                                index, machine.getTopics().getMinLogStartOffset(commit.topicId(), index), -1, "")));
+                        .add(new CommittedOffset(index, topics.getMinLogStartOffset(commit.topicId(), index), -1, "")));
     }
 
-    private Map<Integer, CommittedOffset> findStoredOffsets(OffsetChange commit, List<Integer> partitionIndexes) {
+    private static Map<Integer, CommittedOffset> findStoredOffsets(
+            OffsetStore offsets, OffsetChange commit, List<Integer> partitionIndexes) {
         return offsets.findOffsets(commit.groupId(), commit.topicName(), commit.topicId(), partitionIndexes);
     }
 }

@@ -50,12 +50,43 @@ class DiscardedPositionTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void storesStartOffsetWhenKip848MemberGetsRecreatedTopic() {
+        reassignRecreatedTopic(() -> {});
+        fixture.failOver();
+
+        assertOffsetIsStored(client);
+        assertThat(client.fetchOffsets(0)).containsExactly(0L);
+        assertThat(otherClient.fetchOffsets(0)).containsExactly(-1L);
+    }
+
+    @Test
+    void storesNoStartOffsetAfterGroupWasEmpty() {
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"));
+        recreateTopic();
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first").setMemberEpoch(-1));
+        fixture.simulation.runForMs(2_000);
+
+        assertThat(fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "second"))
+                        .assignment()
+                        .topicPartitions())
+                .hasSize(1);
+        assertThat(client.fetchOffsets(0)).containsExactly(-1L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void storesStartOffsetOfRecreatedTopicAfterFailover() {
+        reassignRecreatedTopic(fixture::failOver);
+
+        assertOffsetIsStored(client);
+    }
+
+    private void reassignRecreatedTopic(Runnable afterRecreation) {
         ConsumerGroupHeartbeatResponseData response =
                 fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"));
         ConsumerGroupHeartbeatRequestData request = CoordinatorFixture.createJoin("billing", "first");
         recreateTopic();
+        afterRecreation.run();
         for (int heartbeatCount = 0; heartbeatCount < 6; heartbeatCount++) {
             if (response.assignment() != null) {
                 request.setTopicPartitions(response.assignment().topicPartitions().stream()
@@ -69,7 +100,6 @@ class DiscardedPositionTest {
         }
 
         assertThat(request.topicPartitions().getFirst().topicId()).isNotEqualTo(oldTopicId);
-        assertOffsetIsStored(client);
     }
 
     private static void assertOffsetIsStored(OffsetClient topicClient) {
