@@ -5,8 +5,10 @@ package io.epochlog.storage;
  *
  * @param firstContentHash of the first record's content; other content under that sequence shows a reuse
  * @param recordsHash of all that makes records {@linkplain BatchMatch equal}; the same value shows a retry
+ * @param corrected whether the source was {@linkplain BatchCopy.Evidence#CORRECTED corrected}; equal hashes confirm the
+ *     correction, and unequal ones prove nothing
  */
-record BatchDigest(long firstContentHash, long recordsHash) {
+record BatchDigest(long firstContentHash, long recordsHash, boolean corrected) {
     /** Consumes as many records as {@code batch} has, or all that remain. */
     static BatchDigest computeFrom(RecordCursor cursor, ProducerBatch batch) throws RecordFormatException {
         long firstContentHash = 0;
@@ -18,6 +20,14 @@ record BatchDigest(long firstContentHash, long recordsHash) {
             recordsHash = RecordFingerprint.addToHash(recordsHash, contentHash);
             recordsHash = RecordFingerprint.addToHash(recordsHash, batch.epoch() == 0 ? 0 : cursor.getTimestampMs());
         }
-        return new BatchDigest(firstContentHash, recordsHash);
+        return new BatchDigest(firstContentHash, recordsHash, false);
+    }
+
+    BatchDigest withCorrected(boolean newCorrected) {
+        return new BatchDigest(firstContentHash, recordsHash, newCorrected);
+    }
+
+    boolean hasSameHashes(BatchDigest other) {
+        return firstContentHash == other.firstContentHash && recordsHash == other.recordsHash;
     }
 }

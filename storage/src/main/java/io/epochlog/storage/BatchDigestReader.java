@@ -61,7 +61,7 @@ final class BatchDigestReader {
             position += batch.limit();
             ProducerEntry entry = entriesByProducerId.get(BatchHeader.getProducerId(batch, 0));
             if (entry != null && decodedBytes < MAX_DECODED_BYTES) {
-                setDigest(entry, batch);
+                setDigest(entry, batch, false);
             }
         }
     }
@@ -84,7 +84,7 @@ final class BatchDigestReader {
 
     private void addDigest(ProducerEntry entry, long offset) {
         try {
-            setDigest(entry, readBatch(offset));
+            setDigest(entry, readBatch(offset), false);
         } catch (DamagedDataException e) {
             // Damage to an expired batch must not stop retention.
             LOG.debug("Salvaging offset={} of partition={} for its digest: {}", offset, partitionId, e.getMessage());
@@ -98,17 +98,17 @@ final class BatchDigestReader {
                 .filter(batch -> batch.baseOffset() == offset)
                 .findFirst()
                 .orElseThrow();
-        ByteBuffer salvaged =
-                SegmentSalvage.findProducerBatch(reader, partitionId, log, entry.getProducerId(), listed, _ -> false);
+        BatchCopy salvaged = SegmentSalvage.findProducerBatch(reader, partitionId, log, entry.getProducerId(), listed);
         if (salvaged != null) {
-            setDigest(entry, salvaged);
+            setDigest(entry, salvaged.bytes(), salvaged.evidence() == BatchCopy.Evidence.CORRECTED);
         }
     }
 
-    private void setDigest(ProducerEntry entry, ByteBuffer batch) {
+    private void setDigest(ProducerEntry entry, ByteBuffer batch, boolean corrected) {
         ProducerBatch header = ProducerBatch.readFrom(batch);
         try (RecordCursor cursor = new RecordCursor(batch)) {
-            entry.setDigest(header.baseOffset(), BatchDigest.computeFrom(cursor, header));
+            entry.setDigest(
+                    header.baseOffset(), BatchDigest.computeFrom(cursor, header).withCorrected(corrected));
             decodedBytes += cursor.getPosition();
         } catch (RecordFormatException e) {
             LOG.warn("Cannot decode offset={} of partition={}: {}", header.baseOffset(), partitionId, e.getMessage());

@@ -165,9 +165,13 @@ final class BatchMatcher {
             receivedDigest = BatchDigest.computeFrom(cursor, stored);
             decodedBytes += cursor.getPosition();
         }
-        if (receivedDigest.firstContentHash() != digest.firstContentHash()) {
+        boolean equal =
+                firstIndex + stored.recordCount() <= received.recordCount() && receivedDigest.hasSameHashes(digest);
+        if (digest.corrected() && !equal) {
+            ambiguous |= !previousSuperseded;
+        } else if (receivedDigest.firstContentHash() != digest.firstContentHash()) {
             sequenceReused = true;
-        } else if (firstIndex + stored.recordCount() <= received.recordCount() && receivedDigest.equals(digest)) {
+        } else if (equal) {
             BitSet matches = new BitSet();
             matches.set(firstIndex, firstIndex + stored.recordCount());
             mayKeepTimestamps |= maxTimestampMs >= minTimestampMs;

@@ -267,15 +267,12 @@ final class ProducerBatchSearch {
                             throw e;
                         }
                         // No repair restores an expired batch.
-                        ByteBuffer salvaged = SegmentSalvage.findProducerBatch(
-                                reader,
-                                partitionId,
-                                storedLog,
-                                producerId,
-                                stored,
-                                corrected -> BatchHeader.hasSameContent(corrected, batch));
-                        if (salvaged != null) {
-                            target.addRecords(salvaged);
+                        BatchCopy salvaged =
+                                SegmentSalvage.findProducerBatch(reader, partitionId, storedLog, producerId, stored);
+                        if (salvaged != null
+                                && (salvaged.evidence() != BatchCopy.Evidence.CORRECTED
+                                        || BatchHeader.hasSameContent(salvaged.bytes(), batch))) {
+                            target.addRecords(salvaged.bytes());
                         } else {
                             target.addDeletedRecords(stored, null, maxTimestampMs);
                         }

@@ -32,6 +32,9 @@ final class ProducerEntry {
     /** From feature version 3: an optional {@link BatchDigest} follows each batch. */
     private static final int DIGEST_FLAG = 1 << 18;
 
+    /** Shifted left by a batch's index: its digest is {@link BatchDigest#corrected}. Releases before 0.3.3 ignore these bits. */
+    private static final int CORRECTED_DIGEST_FLAG = 1 << 19;
+
     private final long producerId;
     private final List<Batch> batches = new ArrayList<>(MAX_BATCH_COUNT);
     private short epoch;
@@ -224,7 +227,7 @@ final class ProducerEntry {
         boolean hasDigests = featureVersion >= FeatureVersion.V3
                 && epoch >= 0
                 && batches.stream().anyMatch(batch -> batch.digest() != null);
-        int digestFlag = hasDigests ? DIGEST_FLAG : 0;
+        int digestFlag = hasDigests ? computeDigestFlags() : 0;
         if (featureVersion >= FeatureVersion.V2 && startSequence != 0 && !discontinuous) {
             // An earlier run can hold the sequences before this one.
             writer.writeLong(Short.toUnsignedInt(epoch) | START_SEQUENCE_FLAG | digestFlag)
@@ -269,10 +272,26 @@ final class ProducerEntry {
                     batch.firstSequence() + reader.readInt(),
                     reader.readInt(),
                     batch.baseOffset() + reader.readLong(),
-                    hasDigests && reader.readBoolean() ? new BatchDigest(reader.readLong(), reader.readLong()) : null);
+                    hasDigests && reader.readBoolean()
+                            ? new BatchDigest(
+                                    reader.readLong(),
+                                    reader.readLong(),
+                                    (epochField & (CORRECTED_DIGEST_FLAG << index)) != 0)
+                            : null);
             entry.batches.add(batch);
         }
         return entry;
+    }
+
+    private int computeDigestFlags() {
+        int flags = DIGEST_FLAG;
+        for (int index = 0; index < batches.size(); index++) {
+            BatchDigest digest = batches.get(index).digest();
+            if (digest != null && digest.corrected()) {
+                flags |= CORRECTED_DIGEST_FLAG << index;
+            }
+        }
+        return flags;
     }
 
     private boolean isNextSequence(int sequence) {

@@ -39,23 +39,17 @@ final class SegmentSalvage {
         endOffset = Math.min(range.endOffset(), segment.endOffset());
     }
 
-    /** Returns the producer's batch if it is intact itself, or null. The damage of its chunk is usually in another batch. */
-    static @Nullable ByteBuffer findProducerBatch(
-            SegmentReader reader,
-            PartitionId partitionId,
-            StoredLog log,
-            long producerId,
-            ProducerBatch expected,
-            Predicate<ByteBuffer> confirmsCorrection) {
+    /** Returns the producer's batch if it is intact itself or corrected, or null. The damage of its chunk is usually in another batch. */
+    static @Nullable BatchCopy findProducerBatch(
+            SegmentReader reader, PartitionId partitionId, StoredLog log, long producerId, ProducerBatch expected) {
         OffsetRange range = new OffsetRange(expected.baseOffset(), expected.getEndOffset());
         for (BatchCopy copy : new SegmentSalvage(reader, partitionId, log, range)
                 .readBatches()
                 .copy()
                 .batches()) {
-            if ((copy.evidence() != BatchCopy.Evidence.CORRECTED || confirmsCorrection.test(copy.bytes()))
-                    && BatchHeader.getProducerId(copy.bytes(), 0) == producerId
+            if (BatchHeader.getProducerId(copy.bytes(), 0) == producerId
                     && expected.equals(ProducerBatch.readFrom(copy.bytes()))) {
-                return copy.bytes();
+                return copy;
             }
         }
         return null;

@@ -64,16 +64,29 @@ class SegmentDropMatchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a replica computes digests only from its own copy", withExceptions = AssertionError.class)
     void retryOfBatchThatExpiredWhileDamagedGetsItsOffset() {
-        StoreFixture fixture = startStore(1);
-        appendBatch(fixture, createBatch(0, 0, 100, "a"));
-        fixture.evictCache();
-        fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 8 * BatchHeader.SIZE_BYTES);
+        assertThat(matchBatch(expireDamagedBatch(1), createBatch(0, 0, 100, "a")))
+                .isEqualTo(new BatchMatch.Stored(0, 1));
+    }
+
+    /** The correction could be wrong, and the received batch the original. */
+    @Test
+    void correctedDigestProvesNoSequenceReuse() {
+        StoreFixture fixture = expireDamagedBatch(1);
+        appendBatch(fixture, createBatch(0, 1, 100, "b"));
         expireRecords(fixture);
-        fixture.forceCheckpoint();
+        fixture.evictCache();
 
         assertThat(matchBatch(fixture, createBatch(0, 0, 100, "a"))).isEqualTo(new BatchMatch.Stored(0, 1));
+        assertThat(matchBatch(fixture, createBatch(0, 0, 100, "c"))).isEqualTo(new BatchMatch.Conflict(false));
+        assertThat(matchBatch(fixture, createBatch(0, 1, 100, "c"))).isEqualTo(new BatchMatch.Absent(true));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a replica computes digests only from its own copy", withExceptions = AssertionError.class)
+    void retryOfBatchThatExpiredWithUncorrectableDamageGetsItsOffset() {
+        assertThat(matchBatch(expireDamagedBatch(2), createBatch(0, 0, 100, "a")))
+                .isEqualTo(new BatchMatch.Stored(0, 1));
     }
 
     /** The cache lists more dropped batches than the producer entry's five, so its oldest one has no listed predecessor. */
@@ -117,6 +130,18 @@ class SegmentDropMatchTest {
     private static StoreFixture startStore(long seed) {
         StoreFixture fixture = StoreFixture.startStore(seed);
         fixture.getLog().startEpoch(0);
+        return fixture;
+    }
+
+    private static StoreFixture expireDamagedBatch(int flippedBitCount) {
+        StoreFixture fixture = startStore(1);
+        appendBatch(fixture, createBatch(0, 0, 100, "a"));
+        fixture.evictCache();
+        for (int index = 0; index < flippedBitCount; index++) {
+            fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 8L * BatchHeader.SIZE_BYTES + index);
+        }
+        expireRecords(fixture);
+        fixture.forceCheckpoint();
         return fixture;
     }
 
