@@ -20,7 +20,4 @@ No removed record was lost, because the replica had quarantined those before its
 (`diskThatSpansARecoveryElectionKeepsWhatItRemoved`, `diskThatSpansAForcedElectionQuarantinesWhatItRemoved`). The code is unchanged: withholding the bounds
 would copy more logs, at the cost below. Not run: a paused member that is elected on its old log just after a recovery election. Its extra records are uncommitted unless other disks dropped synced writes.
 
-**Still open.** An independent tester (a model) found a second cost on real processes: the quarantine copy ignores the disk reserve. A restored log of 400 MB
-with 300 MiB free filled the disk, and the broker stayed out of every ISR, where 0.3.2 deleted the records and rejoined. No record is lost. By reading,
-[an unassigned replica's tail](leads-replication.md) can do the same. The fix above stays, because those records can be the only copy. No fix of this cost was attempted;
-a copy could start only if it fits above the reserve. `PrunedEpochScenarioTest.quarantineLargerThanTheFreeSpaceBlocksNoOtherPartition` is expected to fail.
+The larger copy also [filled disks](bug-quarantine-fills-disk.md).

@@ -60,6 +60,10 @@ final class DiskSpaceMonitor {
                         >= reserveBytes / CATCH_UP_RESERVE_DIVISOR;
     }
 
+    long getReserveBytes() {
+        return reserveBytes;
+    }
+
     long getUsableBytes() {
         return usableBytes;
     }

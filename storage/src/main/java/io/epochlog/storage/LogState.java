@@ -174,8 +174,12 @@ final class LogState {
 
     /** Returns the size of the batches from the last known boundary at or below the log start. */
     long getSizeBytes() {
-        return getEndBytes()
-                - findLastMark(mark -> mark.offset() <= logStartOffset).cumulativeBytes();
+        return estimateBytesFrom(logStartOffset);
+    }
+
+    /** Returns the size of the batches from the last known boundary at or below {@code offset}. */
+    long estimateBytesFrom(long offset) {
+        return getEndBytes() - findLastMark(mark -> mark.offset() <= offset).cumulativeBytes();
     }
 
     /** R11: retention never passes the high watermark. It keeps at least {@code retentionBytes} of committed batches unless they expired. */

@@ -5,7 +5,8 @@ import io.epochlog.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,17 +25,37 @@ final class QuarantineWriter {
     private final StoreContext context;
     private final LogState log;
     private final TailCache cache;
+    private final @Nullable QuarantineSpace space;
     private final Runnable onSaved;
     private final String label;
     private final String path;
     private long filePosition;
     private long firstOffset;
 
-    /** The WAL position makes the file names unique. */
-    QuarantineWriter(StoreContext context, LogState log, TailCache cache, WalWriter wal, Runnable onSaved) {
+    /** The estimated final size of the file at {@code path}. */
+    private long expectedFileBytes;
+
+    private enum WriteResult {
+        WRITTEN,
+        FILE_TRUNCATED,
+        NO_SPACE
+    }
+
+    /**
+     * The WAL position makes the file names unique. {@code space} is null if the whole broker waits for the copy, which may then use
+     * all free space.
+     */
+    QuarantineWriter(
+            StoreContext context,
+            LogState log,
+            TailCache cache,
+            WalWriter wal,
+            @Nullable QuarantineSpace space,
+            Runnable onSaved) {
         this.context = context;
         this.log = log;
         this.cache = cache;
+        this.space = space;
         this.onSaved = onSaved;
         label = context.loop().getWallClockMs() + "-" + wal.getEndAddress();
         path = DataDirectory.getQuarantinePath(log.getPartitionId() + BATCH_FILE_SUFFIX, label);
@@ -60,7 +81,7 @@ final class QuarantineWriter {
                 log.getPartitionId(),
                 reader -> reader.readBatches(log.getPartitionId(), storedLog, offset, Long.MAX_VALUE, READ_BYTES),
                 this::appendBatches,
-                _ -> saveSegments(storedLog.listSegmentsFrom(offset).subList(0, 1), Long.MAX_VALUE));
+                _ -> copyDamagedSegment(storedLog.listSegmentsFrom(offset).getFirst(), offset));
     }
 
     /**
@@ -74,6 +95,21 @@ final class QuarantineWriter {
         } else {
             saveSegments(segments, offset);
         }
+    }
+
+    private void copyDamagedSegment(Segment segment, long offset) {
+        long remainingBytes =
+                segment.sizeBytes() + segment.referencedBytes() + log.estimateBytesFrom(segment.endOffset());
+        if (filePosition == 0) {
+            firstOffset = offset;
+        }
+        runWrite(
+                remainingBytes,
+                () -> {
+                    saveSegment(segment, false);
+                    return WriteResult.WRITTEN;
+                },
+                () -> saveSuffix(segment.endOffset()));
     }
 
     private void saveSegments(List<Segment> segments, long minMovedOffset) {
@@ -149,13 +185,16 @@ final class QuarantineWriter {
         long position = Math.max(HEADER_BYTES, filePosition);
         if (filePosition == 0) {
             firstOffset = BatchHeader.getBaseOffset(batches, batches.position());
+            expectedFileBytes = Long.MAX_VALUE;
         }
-        filePosition = position + batches.remaining();
-        context.writeWithRetry(
-                context.threads().getMaintenanceThread(),
+        long endPosition = position + batches.remaining();
+        long endOffset = BatchHeader.findEndOffset(batches);
+        expectedFileBytes = Math.min(expectedFileBytes, endPosition + log.estimateBytesFrom(endOffset));
+        runWrite(
+                Math.max(expectedFileBytes, endPosition) - position,
                 () -> {
                     if (position > HEADER_BYTES && FileIo.getFileSize(context.disk(), path) < position) {
-                        return false;
+                        return WriteResult.FILE_TRUNCATED;
                     }
                     try (DiskFile file = context.disk().open(path)) {
                         if (position == HEADER_BYTES) {
@@ -163,37 +202,82 @@ final class QuarantineWriter {
                         }
                         file.write(batches.duplicate(), position);
                     }
-                    return true;
+                    return WriteResult.WRITTEN;
                 },
-                continueIfComplete(() -> saveSuffix(BatchHeader.findEndOffset(batches))));
+                () -> {
+                    filePosition = endPosition;
+                    saveSuffix(endOffset);
+                });
     }
 
-    /** Returns a callback that writes the file again, instead of running {@code nextStep}, if it has lost earlier batches. */
-    private Consumer<Boolean> continueIfComplete(Runnable nextStep) {
-        return complete -> {
-            if (complete) {
-                nextStep.run();
-            } else {
-                LOG.warn("Writing path={} again, which was deleted or truncated while it was written", path);
-                filePosition = 0;
-                saveSuffix(firstOffset);
-            }
-        };
+    /** Runs {@code task} if the copy's {@code remainingBytes} fit, and then {@code nextStep}, unless the file must be written again. */
+    private void runWrite(long remainingBytes, StoreContext.WriteTask<WriteResult> task, Runnable nextStep) {
+        context.writeWithRetry(
+                context.threads().getMaintenanceThread(),
+                () -> {
+                    if (space == null || remainingBytes <= 0 || space.tryAllocate(path, remainingBytes)) {
+                        return task.run();
+                    }
+                    // Deletion evidence: the log keeps every batch of this incomplete file until onSaved runs.
+                    FileIo.deleteUnlessDamaged(context.disk(), path);
+                    return WriteResult.NO_SPACE;
+                },
+                result -> {
+                    switch (result) {
+                        case WRITTEN -> nextStep.run();
+                        case NO_SPACE -> waitForSpace(Objects.requireNonNull(space), filePosition + remainingBytes, 0);
+                        case FILE_TRUNCATED -> {
+                            LOG.warn(
+                                    "Writing path={} again, which was deleted or truncated while it was written", path);
+                            restartFile();
+                        }
+                    }
+                });
+    }
+
+    private void waitForSpace(QuarantineSpace sharedSpace, long sizeBytes, long attemptCount) {
+        if (attemptCount % StoreContext.ATTEMPTS_PER_WARNING == 0) {
+            LOG.error(
+                    "The replica of partition={} waits for disk space: its copy of sizeBytes={} to path={} needs usableBytes={}",
+                    log.getPartitionId(),
+                    sizeBytes,
+                    path,
+                    sizeBytes + sharedSpace.computeMarginBytes(sizeBytes));
+        }
+        Runnable check = () -> context.writeWithRetry(
+                context.threads().getMaintenanceThread(), () -> sharedSpace.tryAllocate(path, sizeBytes), allocated -> {
+                    if (allocated || log.isDeleted()) {
+                        restartFile();
+                    } else {
+                        waitForSpace(sharedSpace, sizeBytes, attemptCount + 1);
+                    }
+                });
+        context.loop().scheduleMs(context.settings().retryDelayMs(), check);
+    }
+
+    private void restartFile() {
+        filePosition = 0;
+        saveSuffix(firstOffset);
     }
 
     private void syncFiles() {
         long sizeBytes = filePosition;
         boolean hasBatchFile = sizeBytes > 0;
-        context.writeWithRetry(
-                context.threads().getMaintenanceThread(),
+        runWrite(
+                0,
                 () -> {
+                    if (space != null) {
+                        space.releaseAllocation(path);
+                    }
                     if (hasBatchFile) {
                         FileIo.syncPath(context.disk(), path);
                     }
                     FileIo.syncDirectory(context.disk(), DataDirectory.QUARANTINE);
-                    return !hasBatchFile || FileIo.getFileSize(context.disk(), path) >= sizeBytes;
+                    return !hasBatchFile || FileIo.getFileSize(context.disk(), path) >= sizeBytes
+                            ? WriteResult.WRITTEN
+                            : WriteResult.FILE_TRUNCATED;
                 },
-                continueIfComplete(() -> {
+                () -> {
                     LOG.warn(
                             "Saved the removed records of partition={} as files={}/{}.*",
                             log.getPartitionId(),
@@ -201,6 +285,6 @@ final class QuarantineWriter {
                             label);
                     context.metrics().quarantines.increment();
                     onSaved.run();
-                }));
+                });
     }
 }

@@ -22,7 +22,7 @@ record StoreContext(
         StorageMetrics metrics,
         ActiveFiles activeFiles) {
     private static final Logger LOG = LoggerFactory.getLogger(StoreContext.class);
-    private static final int ATTEMPTS_PER_WARNING = 100;
+    static final int ATTEMPTS_PER_WARNING = 100;
 
     /** Disk work that can be repeated after a failure. */
     interface WriteTask<T> {

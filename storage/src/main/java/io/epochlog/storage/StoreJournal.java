@@ -20,6 +20,7 @@ final class StoreJournal {
     private final WalWriter wal;
     private final Checkpointer checkpointer;
     private final DiskSpaceMonitor diskSpace;
+    private final QuarantineSpace quarantineSpace;
     private final RepairScheduler repairs;
     private final ProducerFiles producerFiles;
     private final SnapshotExports exports;
@@ -32,6 +33,7 @@ final class StoreJournal {
         state = loader.getState();
         cache = loader.getCache();
         diskSpace = new DiskSpaceMonitor(context, cache, loader.getWalEnd().address());
+        quarantineSpace = new QuarantineSpace(context.disk(), diskSpace.getReserveBytes());
         repairs = new RepairScheduler(context, this);
         producerFiles = new ProducerFiles(context, this, loader);
         walVerifier = new WalVerifier(context, this);
@@ -75,6 +77,10 @@ final class StoreJournal {
 
     DiskSpaceMonitor getDiskSpace() {
         return diskSpace;
+    }
+
+    QuarantineSpace getQuarantineSpace() {
+        return quarantineSpace;
     }
 
     ProducerFiles getProducerFiles() {

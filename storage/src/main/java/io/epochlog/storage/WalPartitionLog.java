@@ -449,7 +449,7 @@ final class WalPartitionLog implements PartitionLog {
         if (batch == null) {
             context.loop().execute(onApplied);
         } else {
-            removeSuffix(batch.offset(), true, () -> applyTruncation(batch), onApplied);
+            removeSuffix(batch.offset(), true, null, () -> applyTruncation(batch), onApplied);
         }
     }
 
@@ -468,21 +468,27 @@ final class WalPartitionLog implements PartitionLog {
                             ? () -> applySnapshot(LogSnapshot.EMPTY)
                             : () -> applyTruncation(
                                     new LogPosition(log.getHistory().findEpochAt(offset - 1), offset));
-                    createQuarantineWriter(change, onApplied).saveDamagedSuffix(offset);
+                    createQuarantineWriter(null, change, onApplied).saveDamagedSuffix(offset);
                 });
     }
 
     private void removeSuffix(long offset, boolean quarantine, Runnable change, Runnable onApplied) {
+        removeSuffix(offset, quarantine, journal.getQuarantineSpace(), change, onApplied);
+    }
+
+    private void removeSuffix(
+            long offset, boolean quarantine, @Nullable QuarantineSpace space, Runnable change, Runnable onApplied) {
         if (quarantine && offset < getLogEndOffset()) {
-            createQuarantineWriter(change, onApplied).saveSuffix(offset);
+            createQuarantineWriter(space, change, onApplied).saveSuffix(offset);
         } else {
             change.run();
             context.loop().execute(onApplied);
         }
     }
 
-    private QuarantineWriter createQuarantineWriter(Runnable change, Runnable onApplied) {
-        return new QuarantineWriter(context, log, journal.getCache(), journal.getWal(), () -> {
+    private QuarantineWriter createQuarantineWriter(
+            @Nullable QuarantineSpace space, Runnable change, Runnable onApplied) {
+        return new QuarantineWriter(context, log, journal.getCache(), journal.getWal(), space, () -> {
             if (!log.isDeleted()) {
                 change.run();
             }

@@ -222,10 +222,26 @@ final class PrunedEpochScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void quarantineLargerThanTheFreeSpaceBlocksNoOtherPartition() {
-        assertThat(Scenario.runSetUp(() -> listOtherIsrAfterRestoringLargeLog(true)))
-                .contains(C);
+    void quarantineLargerThanTheFreeSpaceBlocksNoOtherPartition() throws IOException {
+        assertThat(listOtherIsrAfterRestoringLargeLog(true)).contains(C);
+        assertLogIsKeptUntilItsCopyFits(C);
+        scenario.waitUntil(() -> scenario.listIsr().contains(C));
+    }
+
+    @Test
+    void unassignedReplicaKeepsItsLogUntilItsQuarantineFits() throws IOException {
+        startWithShortLineage();
+        long freeBytes = 3 * NodeSettings.FIXED_LEADERS.storage().diskReserveBytes();
+        commitBytes(2 * freeBytes);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        SimulatedDisk disk = scenario.getNode(A).getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+
+        restartFirstLeaderUnassigned(EPOCH_COUNT);
+        scenario.runForMs(Scenario.TIMEOUT_MS);
+
+        assertLogIsKeptUntilItsCopyFits(A);
+        scenario.waitUntil(() -> scenario.findLog(A, Scenario.PARTITION_ID) == null);
     }
 
     @Test
@@ -407,11 +423,7 @@ final class PrunedEpochScenarioTest {
     private List<Integer> listOtherIsrAfterRestoringLargeLog(boolean hasRecoveryElection) {
         scenario = new ClusterScenario(5, List.of(List.of(A, B, C), List.of(Scenario.D, 4, C)));
         long freeBytes = 3 * NodeSettings.FIXED_LEADERS.storage().diskReserveBytes();
-        int batchBytes = KafkaTestClient.createBatch(1, 0, 50).sizeInBytes();
-        for (long logBytes = 0; logBytes < 2 * freeBytes; logBytes += batchBytes) {
-            scenario.commitRecords(A, 50);
-        }
-        scenario.runForMs(1_000);
+        commitBytes(2 * freeBytes);
         scenario.getNode(C).kill();
         SimulatedDisk disk = scenario.getNode(C).getDisk();
         SimulatedDisk.Snapshot oldDisk = disk.captureSnapshot();
@@ -441,8 +453,39 @@ final class PrunedEpochScenarioTest {
                 .toList();
     }
 
+    private void commitBytes(long sizeBytes) {
+        int batchBytes = KafkaTestClient.createBatch(1, 0, 50).sizeInBytes();
+        for (long logBytes = 0; logBytes < sizeBytes; logBytes += batchBytes) {
+            scenario.commitRecords(A, 50);
+        }
+        scenario.runForMs(1_000);
+    }
+
+    private void assertLogIsKeptUntilItsCopyFits(int brokerId) throws IOException {
+        SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+        assertThat(disk.getUsableBytes())
+                .isGreaterThan(NodeSettings.FIXED_LEADERS.storage().diskReserveBytes());
+        assertThat(scenario.getLog(brokerId).getLogStartOffset()).isZero();
+        long endOffset = scenario.getLog(brokerId).getLogEndOffset();
+
+        disk.setCapacityBytes(3 * disk.getTotalBytes());
+        scenario.runForMs(5_000);
+
+        String nextOffset = "0";
+        for (String range : scenario.listQuarantinedRanges(brokerId)) {
+            assertThat(range).startsWith("[" + nextOffset + ",");
+            nextOffset = range.substring(range.indexOf(',') + 1, range.length() - 1);
+        }
+        assertThat(nextOffset).isEqualTo(Long.toString(endOffset));
+    }
+
     /** Requires that all replicas are down. Returns once broker A has deleted its log. */
     private void unassignFirstLeaderAfterRecoveryElection(int epochCount) {
+        restartFirstLeaderUnassigned(epochCount);
+        scenario.waitUntil(() -> scenario.findLog(A, Scenario.PARTITION_ID) == null);
+    }
+
+    private void restartFirstLeaderUnassigned(int epochCount) {
         scenario.startBrokers(B, C);
         scenario.waitUntil(() -> scenario.getState().lastRecoveryEpoch() >= 0);
         runEpochs(scenario.getLeaderId(), epochCount);
@@ -451,7 +494,6 @@ final class PrunedEpochScenarioTest {
         scenario.runForMs(1_000);
 
         scenario.startBrokers(A);
-        scenario.waitUntil(() -> scenario.findLog(A, Scenario.PARTITION_ID) == null);
     }
 
     /** Replaces the cluster by one whose lineage keeps only 64 epochs while a replica is absent. */
