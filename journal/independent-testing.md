@@ -121,7 +121,7 @@ The `leads-*.md` files have the results of earlier leads.
 - By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms.
 - A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.
 - Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.
-- Once each: a librdkafka producer stalled for 10 s after `cluster recover`; one with a short timeout ended with "Unable to reconstruct MessageSet".
+- Once each: a librdkafka producer stalled for 10 s after `cluster recover`; one with a short timeout ended with "Unable to reconstruct MessageSet", which was [later reproduced](bug-librdkafka-cannot-reconstruct-batch.md).
 - kafka-python's admin client keeps failing after the broker with the lowest ID restarts, probably by a bug of its own.
 - By reading: a follower's log that spans a recovery election, and whose epochs are pruned, may still receive the log start before its quarantine. [It does, and lost no removed record](bug-log-start-before-quarantine.md).
 - Once on 0.3.2: a kill lost a repair's WAL entry, a forced election chose that damaged offsets replica, and the partition did not recover within 60 s.

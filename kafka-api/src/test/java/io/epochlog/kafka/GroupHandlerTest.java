@@ -101,6 +101,19 @@ class GroupHandlerTest {
         assertThat(client.getResponseCount()).isEqualTo(expectedClosed ? 0 : 1);
     }
 
+    /** The admin client of librdkafka 2.14 dereferences a null pointer when an OffsetFetch gets NOT_COORDINATOR. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void withholdsNotCoordinatorFromLibrdkafkaThatFetchesAllOffsets() {
+        TestClient client = connectClient("librdkafka");
+
+        client.sendRequest(new OffsetFetchRequestData().setTopics(null), 7);
+        completeGroupRequest(new OffsetFetchResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
+        cluster.simulation.runForMs(10);
+
+        assertThat(client.getResponseCount()).isEqualTo(0);
+    }
+
     private void completeGroupRequest(ApiMessage response) {
         cluster.simulation.runForMs(10);
         cluster.getBroker(1)

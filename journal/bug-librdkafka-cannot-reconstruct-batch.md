@@ -1,0 +1,19 @@
+# An idempotent librdkafka producer stops with a fatal error while disks are full (open)
+
+**Found by** an independent tester (a model), with librdkafka 2.14.1 on saturated cores.
+
+**Symptom.** In two recorded histories, one of 24 producers failed permanently with "Unable to reconstruct MessageSet", 3 to 5 s after a broker's disk filled.
+The checker found no loss or duplicate. With full disks as the only fault, 1 and 5 of 120 producers failed in two runs, and none without the fault. All six had
+`linger.ms=500`, `retry.backoff.max.ms=300` and a `delivery.timeout.ms` of 2.5 or 4.5 s. None with the default of 300 s failed. Three runs with 60 producers and
+other settings did not show it.
+
+**Cause.** Not established; probably the client's. The failing check is in its rebuild of a retried batch, and the comment there names a client bug as the likely cause.
+[confluent-kafka-dotnet issue 2519](https://github.com/confluentinc/confluent-kafka-dotnet/issues/2519) reports the same message with unwritable Kafka partitions.
+
+An untested hypothesis from its source: `rd_kafka_retry_msgq` computes each record's backoff from that record's retry count, and the rebuild stops at the first record
+whose backoff has not elapsed. A batch that is formed after a timeout could mix retry counts, and would then be rebuilt only in part.
+
+**Fix.** None was tried. No wrong response of the broker is known.
+
+**Test.** None. The failure is a race inside the client, so a test with real processes would fail only sometimes, and no broker behavior is known that a unit
+test or simulator scenario could assert.
