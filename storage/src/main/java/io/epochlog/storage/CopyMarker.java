@@ -19,9 +19,9 @@ final class CopyMarker {
     private CopyMarker() {}
 
     /** Returns the markers that are copies. */
-    static List<String> listCopiedMarkers(Disk disk) throws IOException {
+    static List<String> listCopiedMarkers(Disk disk, List<String> walNames) throws IOException {
         List<String> copiedPaths = new ArrayList<>();
-        for (String path : listMarkers(disk)) {
+        for (String path : selectMarkers(disk, walNames)) {
             if (!path.equals(PATH_PREFIX + disk.getCreationTimeMs(path))) {
                 copiedPaths.add(path);
             }
@@ -45,7 +45,7 @@ final class CopyMarker {
         for (String path : listOverwrittenMarkers(disk, disk.listDirectory(DataDirectory.WAL))) {
             disk.delete(path);
         }
-        for (String path : listCopiedMarkers(disk)) {
+        for (String path : listCopiedMarkers(disk, disk.listDirectory(DataDirectory.WAL))) {
             disk.delete(path);
         }
         if (listMarkers(disk).isEmpty()) {

@@ -14,22 +14,22 @@ final class RestoreIncarnationMarker {
     private RestoreIncarnationMarker() {}
 
     /** Returns 0 if there is no marker. */
-    static long readIncarnation(Disk disk) throws IOException {
-        return listIncarnations(disk).stream().max(Long::compare).orElse(0L);
+    static long readIncarnation(List<String> walNames) {
+        return listIncarnations(walNames).stream().max(Long::compare).orElse(0L);
     }
 
     static void writeIncarnation(Disk disk, long incarnation) throws IOException {
         disk.open(PATH_PREFIX + incarnation).close();
         FileIo.syncDirectory(disk, DataDirectory.WAL);
-        for (long storedIncarnation : listIncarnations(disk)) {
+        for (long storedIncarnation : listIncarnations(disk.listDirectory(DataDirectory.WAL))) {
             if (storedIncarnation != incarnation) {
                 disk.delete(PATH_PREFIX + storedIncarnation);
             }
         }
     }
 
-    private static List<Long> listIncarnations(Disk disk) throws IOException {
-        return disk.listDirectory(DataDirectory.WAL).stream()
+    private static List<Long> listIncarnations(List<String> walNames) {
+        return walNames.stream()
                 .map(name -> DataDirectory.WAL + "/" + name)
                 .filter(path -> path.matches(PATH_PREFIX + "\\d{1,18}"))
                 .map(path -> Long.parseLong(path.substring(PATH_PREFIX.length())))

@@ -72,8 +72,9 @@ final class StartupVerifier {
         this.journal = journal;
         extentSearch = new ChangedExtentSearch(context, journal.getState(), verifiedTimes.extentTimeMs());
         extentSearch.awaitResult(_ -> journal.getCheckpointer().enableCleanup());
-        copied = !CopyMarker.listCopiedMarkers(context.disk()).isEmpty();
-        restoreIncarnation = copied ? PENDING_INCARNATION : RestoreIncarnationMarker.readIncarnation(context.disk());
+        List<String> walNames = context.disk().listDirectory(DataDirectory.WAL);
+        copied = !CopyMarker.listCopiedMarkers(context.disk(), walNames).isEmpty();
+        restoreIncarnation = copied ? PENDING_INCARNATION : RestoreIncarnationMarker.readIncarnation(walNames);
         if (copied) {
             LOG.warn("The data directory is a copy; each replica is read in full before it joins its ISR");
         }
