@@ -34,6 +34,11 @@ Seeds 1 to 552 passed with the exact timestamp bound as well.
 
 | Test | Verdict | Reason |
 |---|---|---|
-| `CampaignTest`'s 2,000 seeds | **WEAKER, open** | Fixes changed what each seed does. Seed 385 then failed, and [its cause was fixed](bug-restore-marker-delays-activation.md). Seeds 553 and 1763 reach two older open issues, a refusal and a stall, and are now expected to fail with exactly those violations. Both pass every other check when continued. A fix for [553](bug-conflict-after-segment-drop.md) would take a digest from an unconfirmed correction, which could store a retry twice; one for 1763 needs a protocol change. Neither was built. An independent reader confirmed both diagnoses, and judged that the test was not wrong and is now less strict |
+| `CampaignTest`'s 2,000 seeds | **WEAKER, restored** | Fixes changed what each seed does, and seeds 553 and 1763 were then expected to fail. An independent reader judged that less strict. The test is again that of 0.3.2. The causes of [385](bug-restore-marker-delays-activation.md), [553](bug-digest-of-corrected-batch.md) and [1763](bug-intact-member-flagged-as-lost.md) are fixed, with tests of their own. Seed 553 already passed before its fix, because another had changed its schedule |
 | `DamageTest`, `PrunedEpochScenarioTest` | **WEAKER, restored** in aec06dbc | Two fixes had dropped their original cases |
 | `AdminApiTest`, `LeaderlessPartitionTest`, `DelayedAdminRequestTest` | Follow the changelog | Each asserted a behavior that was the cause of a bug, and now asserts the opposite |
+| `ControllerGrowthTest` (6fffe176) | Accepted as isolation | The same limits and workload, with [less contention](test-suite.md#controllergrowthtest). It failed its reader's one run, on five loaded cores |
+| `RegistrationTest` | Follows the changelog | Right after a power loss, a registration takes 800 to 1,050 ms instead of under 50, which is [a fix's cost](bug-replacement-registration.md) |
+| `RecoveryElectionTest`, `DamageTest`, `EarliestOffsetTest` | As strict, or stricter | Every earlier assertion remains |
+| `RecreatedTopicTest` (ad96b668) | As strict on safety | Two cases gained an earlier commit, so they no longer require that a correct member without one is accepted |
+| The fault rule of F10 and F11 | As strict for its fault | The corrected copy no longer resets client connections that share a port number |

@@ -90,7 +90,7 @@ They judged the tests that those fixes had changed as strict as before. Earlier,
 | The follow-ups | 1, [kept](bug-log-start-before-quarantine.md), since the old bug deleted records without quarantine | 0 | |
 | Restore markers and incomplete offsets logs | 1, fixed in 1e1a8e75 | 0 | Real power loss; five controllers |
 
-7886cdaf, which only names a remedy, had no tester. Eight of their nine runs of the inherited history checker failed, as on 0.3.2, and only for `INVALID_RECORD`. Every case
+Another tester found nothing in 1e1a8e75. Eight of their nine runs of the inherited history checker failed, as on 0.3.2, and only for `INVALID_RECORD`. Every case
 that was examined was a repeated batch in a topic with deletion, which docs/producers.md allows and the promises of 0.2.0 did not.
 
 ## On 6737db46, the code of 0.3.3 without 1e1a8e75
@@ -111,6 +111,20 @@ The tester matched them to known issues and documented refusals. Power loss, ful
 Of the 128 scripts that showed the bugs of 0.2.0, 119 passed in one run. N10, N11 and [D16 with kafka-python](bug-static-member-inherits-outdated-assignment.md) failed.
 Six ended without a verdict. Adapted copies of three of those (D33, D34, N1) pass, and fail on 0.2.0.
 
+## On fc3495a4, and its fixes
+
+| Part | Finds | Other results |
+|---|---|---|
+| Histories with power loss, full disks, recovery and forced elections | 1: a fatal error of librdkafka with short delivery timeouts | No loss, duplicate or skip in 14 histories with 589,899 records and 335 power losses. Four failed: two for the find, one for consumer timeouts in 85 s of outages, and one for a controller's allowed exit on a full disk. The checker exempted 1,617 refused retries, and more after forced elections. It did not check scale, clocks, security or most promises for groups |
+| Clients on a secure cluster | 1: librdkafka's admin client crashes after a coordinator move, also on 0.3.2 | Only one history: 67,089 records were stored and charged once through 17 faults. Two librdkafka members stalled in it |
+| Operator's tools | 2: commands succeeded on stale metadata; a cancelled rebalance succeeded | 7886cdaf, a full leader's snapshot export, and upgrades and rollbacks from four releases passed |
+
+| Fixes | Regressions | Missed or older cases |
+|---|---|---|
+| Controller | 1, a loss; fixed | 1, partly fixed |
+| Replication | 1 that widened an older loss; fixed for detected copies | 1, open |
+| Groups | 2 skips; one fixed for record deletion, the rest by undoing part of the fix | 1, partly fixed |
+
 ## Open leads
 
 The `leads-*.md` files have the results of earlier leads.
@@ -121,7 +135,11 @@ The `leads-*.md` files have the results of earlier leads.
 - By reading: `ObservedLineages` can miss the first of two quick epochs; a lagging leader can serve a deleted topic for 800 ms.
 - A broker's RSS rose from 295 to 333 MB in the last 17 minutes of the soak.
 - Once on 30 brokers: writes stalled for 6.8 s after four cuts of single brokers within 2 s.
-- Once each: a librdkafka producer stalled for 10 s after `cluster recover`; one with a short timeout ended with "Unable to reconstruct MessageSet", which was [later reproduced](bug-librdkafka-cannot-reconstruct-batch.md).
+- Once: a librdkafka producer stalled for 10 s after `cluster recover`; one with a short timeout ended with "Unable to reconstruct MessageSet", which was [later reproduced](bug-librdkafka-cannot-reconstruct-batch.md).
 - kafka-python's admin client keeps failing after the broker with the lowest ID restarts, probably by a bug of its own.
 - By reading: a follower's log that spans a recovery election, and whose epochs are pruned, may still receive the log start before its quarantine. [It does, and lost no removed record](bug-log-start-before-quarantine.md).
 - Once on 0.3.2: a kill lost a repair's WAL entry, a forced election chose that damaged offsets replica, and the partition did not recover within 60 s.
+- By reading: `quarantine list` splits quarantined WAL files and extents only if a selected partition had a forced election.
+- Java classic members with automatic commits stalled on their other topics while they retried a commit for a deleted topic.
+- Once each: a Java member with a regular expression got `UnsupportedVersionException` from OffsetFetch during rapid topic deletions; a paused KIP-848 member
+  read 30 records that its successor had committed.
