@@ -16,3 +16,9 @@ Otherwise the incomplete file is deleted, and that replica keeps its log and wai
 
 **Limits.** A copy smaller than the reserve can still use part of it. The copy of a damaged suffix at start-up has no check, because the whole broker
 waits for it. A crash during a copy still leaves its incomplete file.
+
+**Still open.** An independent tester (a model) showed on real processes that a waiting copy blocks the broker's registration after `cluster recover`,
+so unrelated partitions stay offline until space is added. `IncarnationCycle.register` waits in `ReplicaSet.close` until no replica is rewriting its log,
+and `QuarantineWriter.waitForSpace` ends only with enough space or the log's deletion. By reading, a registration after damage or a planned loss waits too.
+No fix was tried. The tester suggests that `endIncarnation` cancel waiting copies, and that the next incarnation restart them.
+`PrunedEpochScenarioTest.quarantineLargerThanTheFreeSpaceBlocksNoOtherPartitionAfterClusterRecovery` is expected to fail.

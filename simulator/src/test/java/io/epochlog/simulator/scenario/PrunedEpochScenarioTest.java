@@ -7,6 +7,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.TopicIds;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -19,8 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,6 +229,23 @@ final class PrunedEpochScenarioTest {
         assertThat(listOtherIsrAfterRestoringLargeLog(true)).contains(C);
         assertLogIsKeptUntilItsCopyFits(C);
         scenario.waitUntil(() -> scenario.listIsr().contains(C));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void quarantineLargerThanTheFreeSpaceBlocksNoOtherPartitionAfterClusterRecovery() {
+        PartitionState otherPartition = Scenario.runSetUp(() -> {
+            assertThat(listOtherIsrAfterRestoringLargeLog(true)).contains(C);
+            scenario.cluster.restoreControllers(Map.of());
+            CompletableFuture<?> recovery = scenario.cluster.startRecovery(101, Set.of(), 300);
+            scenario.waitUntil(recovery::isDone);
+            recovery.join();
+            scenario.cluster.endRecovery();
+            scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
+            scenario.runForMs(Scenario.TIMEOUT_MS);
+            return Objects.requireNonNull(scenario.getImage().findPartition(new PartitionId(Scenario.TOPIC_ID, 1)));
+        });
+        assertThat(otherPartition.leader()).as("leader of partition 1").isNotNull();
     }
 
     @Test
