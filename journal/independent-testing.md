@@ -116,7 +116,7 @@ Six ended without a verdict. Adapted copies of three of those (D33, D34, N1) pas
 | Part | Finds | Other results |
 |---|---|---|
 | Histories with power loss, full disks, recovery and forced elections | 1: a fatal error of librdkafka with short delivery timeouts | No loss, duplicate or skip in 14 histories with 589,899 records and 335 power losses. Four failed: two for the find, one for consumer timeouts in 85 s of outages, and one for a controller's allowed exit on a full disk. The checker exempted 1,617 refused retries, and more after forced elections. It did not check scale, clocks, security or most promises for groups |
-| Clients on a secure cluster | 1: librdkafka's admin client crashes after a coordinator move, also on 0.3.2 | Only one history: 67,089 records were stored and charged once through 17 faults. Two librdkafka members stalled in it |
+| Clients on a secure cluster | 1: librdkafka's admin client crashes after a coordinator move, also on 0.3.2 | Only one history: 67,089 records were stored and charged once through 17 faults. Two librdkafka members stalled in it; a further tester matched that to [a dropped LeaveGroup](bug-queued-leave-group-dropped.md) by its symptom |
 | Operator's tools | 2: commands succeeded on stale metadata; a cancelled rebalance succeeded | 7886cdaf, a full leader's snapshot export, and upgrades and rollbacks from four releases passed |
 
 | Fixes | Regressions | Missed or older cases |

@@ -6,6 +6,9 @@ import io.epochlog.metadata.Topic;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -112,6 +115,22 @@ class GroupHandlerTest {
         cluster.simulation.runForMs(10);
 
         assertThat(client.getResponseCount()).isEqualTo(0);
+    }
+
+    /** A librdkafka consumer that closes during a rebalance disconnects 5 s after its LeaveGroup. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void executesLeaveGroupThatIsQueuedAtADisconnect() {
+        TestClient client = connectClient("librdkafka");
+        client.sendRequest(new JoinGroupRequestData());
+        client.sendRequest(new LeaveGroupRequestData().setMemberId("member"), 1);
+        cluster.simulation.runForMs(10);
+
+        client.closeIfOutputStalled();
+        completeGroupRequest(new JoinGroupResponseData());
+        cluster.simulation.runForMs(10);
+
+        assertThat(cluster.groupRequests.getLast().getClass()).isEqualTo(LeaveGroupRequestData.class);
     }
 
     private void completeGroupRequest(ApiMessage response) {
