@@ -126,7 +126,7 @@ class GroupHandlerTest {
         client.sendRequest(new LeaveGroupRequestData().setMemberId("member"), 1);
         cluster.simulation.runForMs(10);
 
-        client.closeIfOutputStalled();
+        client.close();
         completeGroupRequest(new JoinGroupResponseData());
         cluster.simulation.runForMs(10);
 
