@@ -124,6 +124,7 @@ Six ended without a verdict. Adapted copies of three of those (D33, D34, N1) pas
 | Controller | 1, a loss; fixed | 1, partly fixed |
 | Replication | 1 that widened an older loss; fixed for detected copies | 1, open |
 | Groups | 2 skips; one fixed for record deletion, the rest by undoing part of the fix | 1, partly fixed |
+| Storage and commands | 1, a stall; [kept](bug-quarantine-fills-disk.md), since the old bug filled the disk and needed no further fault | 0 |
 
 ## Open leads
 
@@ -143,3 +144,4 @@ The `leads-*.md` files have the results of earlier leads.
 - Java classic members with automatic commits stalled on their other topics while they retried a commit for a deleted topic.
 - Once each: a Java member with a regular expression got `UnsupportedVersionException` from OffsetFetch during rapid topic deletions; a paused KIP-848 member
   read 30 records that its successor had committed.
+- Twice: retries of undamaged batches were refused after a neighboring batch had expired while damaged, perhaps because of the read budget for digests.
