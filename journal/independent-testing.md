@@ -125,6 +125,10 @@ Six ended without a verdict. Adapted copies of three of those (D33, D34, N1) pas
 | Replication | 1 that widened an older loss; fixed for detected copies | 1, open |
 | Groups | 2 skips; one fixed for record deletion, the rest by undoing part of the fix | 1, partly fixed |
 | Storage and commands | 1, a stall; [kept](bug-quarantine-fills-disk.md), since the old bug filled the disk and needed no further fault | 0 |
+| The follow-ups | 0 | 1, already listed: a restore over existing files still lets a leader cut acknowledged records |
+
+On the final code, 122 of the 128 scripts of 0.2.0 passed in one run. N10 and N11 failed, and D33, D34, N1 and F11 ended in their set-up.
+One of 5,000 new seeds failed: in 930002550, every batch of a producer is refused after retention and leader changes. Its cause was not traced.
 
 ## Open leads
 
