@@ -60,6 +60,8 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
                 "bootstrap.servers", arguments[0],
                 "group.id", "billing",
                 "enable.auto.commit", false,
+                // The default would also charge the records of aborted transactions.
+                "isolation.level", "read_committed",
                 // With any other value, the client handles a divergence by itself and does not report it.
                 "auto.offset.reset", "none",
                 // Only a classic member chooses its session timeout, after which another takes over its partitions.

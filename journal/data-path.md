@@ -6,7 +6,7 @@ On one core, 0.1.0 had a p99 of 330 to 977 ms on the main job, and a skeleton of
 each estimated load in their own way. One cut a lagging consumer's responses to 249 KB after 150 others had read.
 
 The path now has the skeleton's structure. **The one-core targets were missed:** 100 ms and 45 µs with stock clients, 100 ms at twice the
-rate, and 100 ms on `fleet-slice`. [Replication, WAL and flush](replication-path.md) have their own entry.
+rate, and 100 ms on `fleet-slice`. [Replication, WAL and flush](replication-path.md) have their own entry, and so has the [second pass](client-path.md).
 
 Stock clients, `dovecote`, 45 s of warm-up, three brokers on one disk, 32-core virtual machines that ran nothing else. No run had a
 verification violation. Figures are the p99 of each 10 s window in ms, and CPU time per message in µs. Compare only within a machine.

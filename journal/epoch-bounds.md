@@ -14,7 +14,7 @@ The earlier history figures omit a second list, the epochs in batch headers, whi
 
 ## Epochs
 
-R11 planned to move old history to disk. That was not built: about 25 synchronous lookups would become reads that can fail, and the
+R11 planned to move old history to disk. That was not built at first: about 25 synchronous lookups would become reads that can fail, and the
 file would need its own repair. It is also not needed for expired records. A forced leader truncates to the lineage and leaves a gap,
 so the gap's start is the exact divergence of every older position. The price is that retained epochs stay in the heap: 23 MB a
 year per broker if nothing ever expires.
@@ -25,6 +25,27 @@ Two wrong guesses, both found by the simulator, cut a log with unknown epochs at
   everything below the start of that history, and the snapshot replaces it.
 - A replica that had left the assignment quarantined committed records (seed 2039, with pruning also while replicas were absent).
   It now cuts only at gaps. Only a forced leader still uses the high watermark.
+
+## Archives
+
+Retained epochs later moved to disk after all. After a year the whole store has 4.5 MB of heap instead of 23.4, and 1.6 MB of manifest
+instead of 19.6.
+
+| Option | Result |
+|---|---|
+| Map the file | Rejected: the state thread would block on page faults, and crash on EIO |
+| Derive old epochs from batch headers | Rejected: empty epochs are lost, so replicas' histories would differ |
+| A file per 256 epochs | Rejected: their descriptors grow without bound |
+| One file per log; a lookup that needs it throws, and its task is repeated after the read | Chosen: no caller has to predict which entries it needs |
+
+A repeated task must change nothing before its last lookup. `Subscription.sendEpochStarts` moved its cursor between two lookups, so an
+empty follower missed the first epoch. It refused the next batch and reconnected, which hid the bug unless the archive exceeded the cache:
+400 seeds passed, and seed 8567 did not. The same path also added cached batches to a response outside the scheduler. After the fix, 2,500
+seeds had no refused replication message other than by a checksum.
+
+Remaining limits: a lookup reads the whole archive, 15 KB per year. An archive that is lost on every replica, or whose last epoch no other
+replica has, is not repaired. Recovered controllers learn only resident epochs, at least 170, so the simulator uses small limits only in runs
+that do not combine a controller restore with a forced election.
 
 ## Deleted topics
 

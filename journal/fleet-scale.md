@@ -1,6 +1,7 @@
 # What broke at 90 and 1,000 brokers
 
-All runs were single runs on shared virtual machines; `docs/scale.md` has the conditions and the final figures.
+All runs were single runs on shared virtual machines; [scale-0.1.0.md](scale-0.1.0.md) has the conditions and figures of 0.1.0, and
+`docs/scale.md` those of the [last section](#twelve-and-thirty-brokers-after-010).
 
 ## The image as objects
 
@@ -141,3 +142,64 @@ Single runs of `bench/fleet/run-local` on 32 cores; each row adds to the one bef
 - A coordinator of 10,000 members shares two cores with a full share of partitions. For two minutes, commits took 3 to 12 s.
 - After the power loss, a controller was active only 10 s after the restart; the other two logged that they were no longer active before that. We did not find out why.
 - Broker IDs 175, 1175, 2175 and so on made kafka-clients' broker collection quadratic. Prefer consecutive IDs.
+
+## Twelve and thirty brokers after 0.1.0
+
+On twelve brokers, `fleet-floor` had a p99 of 92, 62 and 66 ms at 8,000 messages/s per broker, 108, 371 and 76 at 10,000, and 219 at 12,000.
+On thirty it had 89 at 4,000, 162 at 5,000, and 160 and 182 at 6,000; 345 before the six worst machines were removed.
+
+### The delay followed only the CPU
+
+With spare CPU time, a broker kept its batching delay at 0 while its tunnel was 90% busy. We forced a minimum delay, changing it every 10 s, on
+twelve brokers at 10,000. Two cycles:
+
+| Minimum delay, ms | 0 | 16 | 30 | 45 |
+|---|---|---|---|---|
+| Fetch responses per second, one broker | 21,000 | 20,000 | 16,400 | 10,600 |
+| p99, ms | 758, 137 | 173, 131 | 115, 155 | 228, 107 |
+
+The packet count is clear, and the latency is mostly noise. The median queueing delay was 8 to 19 ms, so the delay now settles at four times that, from
+5 ms on. That rule was never compared with its absence in alternating runs, nor run with stock clients on one machine, whose own delays could trigger it.
+A connection's minimum round trip never rises, so a longer route looks like a queue until clients reconnect.
+
+### ISR churn at the full rate
+
+Leaders logged 15,770 removals as `LAGGING` and 348 as `DISCONNECTED`. On the one that we inspected, lags were mostly 1.0 to 1.8 s, the followers had been
+heard within 0.3 s, and its own interface dropped packets. A leader on a congested network now gives followers the time that it gives when its own disk is slow.
+**That fix has a simulator test, but has not run at the full rate.**
+
+The stalls of 10 to 23 s were Fetch requests in flight, mostly to three brokers whose `replicate` stage took 170 to 470 ms, against 50 on the best. We infer
+responses of megabytes for hot partitions on a lossy path. Not fixed.
+
+### A controller's replay
+
+After a rack failure and a rolling restart of twelve brokers, restarted controllers stalled 3.5 and 4.3 s on 1,224 entries, and one was active after 7.1 s.
+Snapshots came only after 4,096 entries or 128 MiB. With a snapshot after each burst, the same sequence on thirty brokers took 2.6 s, on a machine with twice the cores.
+
+### Twelve brokers
+
+These runs had a growing client heap (below), and all 4,500 producers on 13 or 14 machines. All were verified, and none was repeated.
+
+| Rate | Result |
+|---|---|
+| 10,000 | One machine lost over a core to its hypervisor, and was rightly marked slow several times. p99 0.8 to 1.4 s. Stalls: kill 3.0 s, freeze 3.1, controller 4.1, resets of nine brokers 13.3 |
+| 6,667 | Rack 7.5 s; rolling restart 3.6, 2.8 and 2.3 s; backlog acknowledged 23.6 s after a power loss |
+| 8,000, one group of 10,000, fixed heap | Each successive coordinator reached 16,500 connections, and refused clients stalled up to 47 s. Commits had a p99 of 160 to 175 ms, and 1 to 3 s for six seconds after the move |
+
+0.1.0 allowed 19,000 connections under that limit on open files; the idle segment files now reserve 2,500. They should yield to connections.
+
+### 1,008 brokers
+
+`--broker-jvm-options='-XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages -Xms128m -Xmn32m'`, without
+watchdogs, with a cache of 32 MiB, and 36 brokers per machine where 0.1.0 had 24. There were 226 false failures before the first topic, and over 2,700 two minutes
+into the load; 461 brokers were then live. Four sampled brokers spent 54% of their CPU time applying deltas, 19% rewriting their copy of the metadata, and 15% collecting
+garbage, with state-thread stalls of 0.7 to 2.5 s. Untried remedies: apply deltas in slices between heartbeats, lengthen the revival delay of a broker that fails
+repeatedly, and keep the grace period while many brokers have failed recently. The load was invalid too: one shard missed the start, and five light shards lack open files.
+
+### Faults of the test
+
+- A client heap that grew from 3 to 8 GB gave `fleet-slice` a p99 of 117 to 141 ms and a send delay of 46 ms; a fixed one, 52 and 6. We had blamed the network.
+- 45 stock producers saturate four cores. Their stalls of 1 to 2 s are in the runs at 6,000 and 16,667.
+- F2 selected a broker's peers by their connections, but brokers now also connect to those that share no partition. It hit 21 of 30 brokers, and stalled 12 s.
+- TCP's counters include the tunnel's own segments, and gave 19 packets per message.
+- A fault at the start of its period put the records in flight into the previous one.

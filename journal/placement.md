@@ -48,4 +48,16 @@ bench/run-target one-core --clients light --set warmup_s=40 --set duration_s=15 
 | Blocks with one successor each | the same runs | | 1,080, 1,077, 2,276 |
 
 Blocks save 7 µs per message and add about 0.7 s to a kill, presumably because the failed broker's consumers have no connection to a survivor.
-One successor per block may recover that, but three runs do not show it, and it spreads successors less evenly. It is in `experiments/planned-changes`.
+One successor per block may recover that, but three runs do not show it, and it spreads successors less evenly.
+It was adopted later, and the comparison repeated on one machine, alternating, with the AOT cache. The second row is a build with `LEADER_BLOCK_SIZE = 1`.
+
+```sh
+bench/fleet/run-failover DIR 14-20:kill --recovery-seconds 1    # CPU: bench/fleet/sample-nodes, for 11 s before the kill
+```
+
+| | CPU per message, µs | Longest stall of stock clients, ms | Of all clients, ms |
+|---|---|---|---|
+| Blocks with one successor each | 43.3, 44.3, 43.9 | 875, 1,054, 1,276 | 1,904, 1,563, 1,602 |
+| Leaders rotate singly | 47.7, 47.0, 47.2 | 1,184, 1,059, 1,222 | 1,411, 1,202, 1,426 |
+
+Blocks save 3.5 µs. They cost the slowest of 963 light consumers about 0.35 s, and the 36 stock ones nothing measurable.

@@ -369,7 +369,7 @@ which carry no epoch, so no broker can end that wait.
 ### Rules
 
 **R16 changed.** Half of the members confirm restarted controllers if all others run with empty disks. Every stable barrier is on a
-majority, and so on one of that half; waiting longer can add no evidence. `cluster recover` still needs a majority. The model was not rerun.
+majority, and so on one of that half; waiting longer can add no evidence. `cluster recover` still needs a majority. The model was [rerun later](missing-files-and-first-majority.md#the-first-majority).
 
 **The change to R14 is safe.** An epoch and an offset name one batch, since a leader that loses a tail gets a new incarnation and epoch, and
 generations keep epochs unique. The repair only restores bytes that the requester already claimed. `mustDiscardSuffix` also counts an ISR member
@@ -493,3 +493,109 @@ For 1, 3, 4 and 5, at least one failed seed passes with the fixes applied to its
 | `ControllerGrowthTest` | Looser: 15 s instead of 5 for the whole restart. The old limit was wrong, since P5 does not bound a restart and the target is 15 s |
 | `PartialFailureCheck`, changed here; needs a second reader | It expected a hand-over although its reassignment had completed and the added replica's disk was full, so no leader could commit. In that case the disk now gets space, and the same condition must hold within the same 5 s |
 | `ProducerErrorTest` | Still detects every loss: an acknowledged record must be in the log. It no longer detects a broker that wrongly answers librdkafka with offset -1; the other clients still do |
+
+## Check of transactions, settings, protected groups and the batched flush
+
+A model that wrote none of the changes since 60f67e33 did this. Its own fixes have had no second reader.
+
+### Histories
+
+Four virtual machines each had a broker and a controller; the fifth controller ran beside the clients. Two brokers had one core, one had two and one four.
+Two had 8 MiB checkpoints and 1 MiB segments. The clients had Java's default request and connection timeouts, and sent 5,000 records a second. The deletion
+program and the expiring topic ran as before. Runs 1 and 2 used fb0431dc, and runs 3 and 4 had fixes 1, 2 and 4.
+
+| Run | Partitions, records | Faults | Limit; longest write stall |
+|---|---|---|---|
+| 1 | 120, 750,000 | One broker at a time: 3 kills, 3 freezes of 4 s, 2 emptied disks | 5 s; 1.7 s |
+| 2 | 120, 1,000,000 | All four machines: power loss twice, SIGTERM, SIGKILL for 4 s | 60 s; 10.4 and 30.1, 17.9, 14.4 s |
+| 3 | 120, 600,000 | One broker at a time: 3 kills, 1 freeze, 2 emptied disks | 5 s; 2.1 s |
+| 4 | 6 with `linger.ms=200`, 750,000 | All four machines: power loss, SIGKILL for 4 s. One emptied disk | 60 s; 11.0, 14.0 s |
+
+No history had a violation, of progress either, `cluster verify` found all replicas identical, and no node logged an error. The stall of 30.1 s equals the default
+request timeout; the brokers had registered after 8 s. No consumer stopped after these six restarts, but nothing shows that one reached the fetch session fix.
+The machines' power loss keeps direct writes, so it tests neither the WAL's nor the segments' syncs.
+
+The main job (`failover.properties`, stock clients, a kill and a restart) ran on one machine of eight cores. **Each run verified, and each exited with a failure.**
+
+| Rate per broker, cores | Acknowledged | Violations | Stall at the kill | Failure |
+|---|---|---|---|---|
+| 3,000, one | 675,393 | 0 | 2.5 s | p99, and a stall of 5.2 s before the kill. The clients used 4.8 of their 5 cores |
+| 3,000, two that overlap | 675,393 | 0 | 3.6 s | p99. The clients used 3.8 of their 4 cores |
+| 700, one | 172,568 | 0 | 1.7 s | The restarted broker's metrics port was in use; it is in this machine's ephemeral range |
+
+### Product faults
+
+| | Fault | Found by | Fix |
+|---|---|---|---|
+| 1 | **R11.** After `unprotect`, a reset and `protect`, the old release applied again. Unread records could be deleted, and commits were refused | Reading | A release never exceeds the group's present offset |
+| 2 | **Atomicity.** The remainder of an overlapping retry lost its transactional flag, so an abort did not cover it | Reading | It keeps the flag |
+| 3 | **Atomicity.** A forced election removed a marker, and retention the transaction's batches. Snapshots have no open transactions, so a rebuilt leader admitted the next one. The next leader aborted both, although the second had committed | Seed 51006528 | A batch after an offset gap begins a new transaction |
+| 4 | A change of the defaults wrote a record per topic. With 12,500 topics, a controller stalled for 2.8 s, the quorum changed its leader repeatedly, and the request timed out. From reading, an entry above 32 MiB ends the controller | Reading, then real processes | One record; the same request took 0.6 s |
+| 5 | An unassigned replica with a lost lineage truncated at its log start, and crashed if that was inside a batch | Seed 53000180 | It replaces the whole log |
+| 6 | A lost epoch archive that the other replicas had pruned was never repaired, nor was the producer state | Seed 52001681 | It is dropped |
+
+Each has a test. All but that of 3 were seen to fail without the fix; its seed passes with the fix on its commit. 1 and 4 also ran on real processes. Wrong guess: that the controllers which `cluster health` listed as failed after 4 had crashed.
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 51,000,000 to 51,007,999 | fb0431dc | 3: fault 3, 51007822, and a compacted range that was lost after a forced election, as 9600cd61 describes |
+| 52,000,000 to 52,005,999 | with 1, 2 and 4 | 2: fault 6, and the crash that 70de563e fixes |
+| 53,000,000 to 53,005,999, 54,000,000 to 54,004,999 | with 3 and 6 | 4: fault 5, and three of those below |
+
+| Open | Diagnosis |
+|---|---|
+| 51007822, 54002407 | A leader lost `logs/` with its epoch archive, and the partition stayed unavailable. From the timelines, no other replica had the archive's last epoch. Both have 2 resident epochs; the default keeps at least 170 |
+| 53001885, P3 | A consumer of a compacted topic was told 11, where the forced epoch starts, and the check expects 10. Probably the check overlooks a compacted record. Not confirmed |
+| 54004464, P4 | `INVALID_RECORD` for the first batch of a producer epoch, after deletions, from a producer that reuses sequences. Not analyzed |
+
+Not fixed, from reading unless measured:
+
+- Protected groups, cluster-wide defaults and `LogAppendTime` are not in the simulator.
+- With two protected groups, a DeleteRecords that one refuses still raises the other's release.
+- Deleting a misspelled cluster-wide default succeeds without a change.
+- `message.timestamp.before.max.ms` and `max.decompressed.message.bytes` make the state thread decompress each batch, up to 64 MiB.
+- The log queue is bounded at 8,192 events, but an audit line can have 200 KB.
+- `cluster health` had not answered after about 50 s with 12,500 topics (one run).
+
+No fault was found in the batched flush, where a short write is continued, an error repeats all logs of the range and a failed sync ends the process. The same holds for the
+WAL's successor files, request forwarding, listeners, the fixes of [the open seeds](open-seeds.md), and those of [the first majority](missing-files-and-first-majority.md).
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| Reconstruction of archived epochs | **Weakened:** no check read an archive. Each is now compared at the end. An archive that omits one epoch fails 46 of 200 seeds instead of 8 |
+| `StorageVariant` | Excludes archives from runs with both a recovery and a forced election. Not restored |
+| `AuthorizationTest` | As strict, but nothing tested the filter of ListTransactions, or the ACL of automatic creation. `DeploymentTest` now does |
+| `LostFileFaultTest.findNewestWalFile` | Right, and it checks its decoding against the file's name |
+| `RecoveryTest`, `VerifiedLoadTest` | Exact values of the new behavior; the same gap from another request |
+| `RestoreOperator` | Sound. It wipes only the brokers that the halted controllers name, and P1 is still checked |
+| `ConsumerActor`, `ConflictCheck`, `CommittedLog` | Looser only below a compaction point or horizon, and for transactional records, which have their own check |
+| `BadRequestTest`, changed here | It still expected a refusal of `min.insync.replicas=1`, which is now raised to 2. It sends 0 |
+
+No existing test's seed changed.
+
+### The 18 faults of 0.1.0
+
+| Faults | Tests on real processes | Not on real processes |
+|---|---|---|
+| 1 | `ProducerErrorTest`, `ImplicitAcknowledgementTest` | sarama and franz-go were not run on this code; ruby-kafka never |
+| 2, 4 | `DeletionFaultTest` | |
+| 3, 5, 6 | `ReplicaDamageTest`, `ClusterRecoveryTest`, `KcatTest` | |
+| 7, 8, 9 | `ForcedElectionResumeTest`, `RemovedRecordsTest`, `QuarantineRunbookTest` | |
+| 10, 15 | `OutageTest`, `SecureClusterTest`, `SecurePortsTest` | The throttled Metadata response |
+| 11 | `GroupCoordinatorTest` | Kafka's other coordinator fixes |
+| 12 | `RecordDecodingTest`, `BillingExampleTest`, `DecommissionCancellationTest`, `GroupCoordinatorTest`; new cases in `JavaClientTest` and `BadRequestTest` | A repeated topic in CreatePartitions. **Not fixed:** Java's `seek` with too high an epoch |
+| 13, 18 | `OutageTest`, `SecureClusterTest`, `FullFileSystemTest` | |
+| 14 | `ClientCommandTest`; new cases in `ServerMainTest` | Suggestions for topic settings |
+| 16 | `GroupCoordinatorTest`, `RecordDecodingTest` | |
+| 17 | `LostFileFaultTest`, `GroupCoordinatorTest` | Transient read errors and EMFILE |
+
+The existing tests in this table were matched by name, and not run again.
+
+### Three cases by hand on real processes
+
+- **EMFILE.** `prlimit --nofile=3:` on the leader for 5 s, while kcat read 7,300 records from segments. The broker logged and repeated the failed read, stayed up and
+  reported no damage. kcat got every offset once, and `cluster verify` passed.
+- **Suggestions.** `segmnt.ms` gets `segment.ms`; `local.retention.m` gets none.
+- **A year of epochs** is in docs/scale.md. The run had a cache of 4 MiB and a checkpoint per MiB, so that the archive was written.

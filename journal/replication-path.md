@@ -2,6 +2,7 @@
 
 The goal was the main job on one core per broker: a p99 of 100 ms, 45 µs of CPU time, 12 µs in user space and 100 allocated bytes per
 message, and 4 µs for the flush. This entry covers the path from the leader's append on. **None of these targets was shown to hold.**
+[A later entry](append-path.md) continues this one.
 
 ## Method
 

@@ -4,10 +4,14 @@
   <parent>
     <groupId>io.epochlog</groupId>
     <artifactId>epochlog</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>epochlog-storage</artifactId>
   <dependencies>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-metadata</artifactId>

@@ -88,11 +88,18 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} cannot repair {{ $value }} damaged ranges. Its log names them.'
       - alert: EpochlogScrubOverdue
-        # Twice the default storage.scrub.interval.ms, because a short pass can precede one that takes the whole interval.
-        expr: epochlog_storage_scrub_last_pass_age_seconds / 86400 > 28
+        # Twice storage.scrub.interval.ms, because a short pass can precede one that takes the whole interval.
+        expr: epochlog_storage_scrub_last_pass_age_seconds / epochlog_storage_scrub_interval_seconds > 2
         labels: {severity: warning}
         annotations:
-          summary: '{{ $labels.instance }} has not completed a scrub pass for {{ $value | printf "%.0f" }} days.'
+          summary: '{{ $labels.instance }} has not completed a scrub pass for {{ $value | printf "%.1f" }} times its interval.'
+      - alert: EpochlogScrubStalled
+        # A running pass reads at least 1 MB/s. Between passes the progress is 100.
+        expr: increase(epochlog_storage_scrub_bytes_total[15m]) + (epochlog_storage_scrub_progress_percent == bool 100) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'The scrub of {{ $labels.instance }} has made no progress for an hour.'
       - alert: EpochlogFrequentBrokerFailures
         expr: sum by (job) (increase(epochlog_controller_broker_failures_total[15m])) > 5
         labels: {severity: warning}
@@ -104,6 +111,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left.'
+      - alert: EpochlogDiskFillingUp
+        expr: epochlog_disk_usable_bytes / clamp_min(-deriv(epochlog_disk_usable_bytes[1h]), 1) < 172800
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}. Check retention, and the lag of protected groups.'
+      - alert: EpochlogRecordsExpiredUnread
+        expr: (epochlog_group_expired_unread_records > 0 or increase(epochlog_kafka_expired_positions_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'Records were deleted before a consumer read them. The log of {{ $labels.instance }} names the group or client.'
       - alert: EpochlogDiskFull
         expr: epochlog_storage_disk_full > 0
         labels: {severity: critical}
@@ -148,6 +166,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A group cannot resume from a leader epoch that its partition has not reached. The log of {{ $labels.instance }} names the group.'
+      - alert: EpochlogSomeGroupBehind
+        expr: epochlog_group_overdue_records > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'A group has not committed records that are over 5 minutes old. The log of {{ $labels.instance }} names it.'
       - alert: EpochlogGroupMemoryHigh
         expr: epochlog_group_memory_used_percent{limit="offsets"} > 65 or epochlog_group_memory_used_percent{limit="members"} > 40
         for: 5m

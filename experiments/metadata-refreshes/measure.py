@@ -8,8 +8,10 @@ four of the nine brokers share no partition with broker 0, as most do in a large
 
 import collections
 import json
+import logging
 import pathlib
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -24,6 +26,7 @@ PARTITION_COUNT = 144
 
 distribution, data_directory, base_port = sys.argv[1:]
 refresh_counts = collections.Counter()
+reason_counts = collections.Counter()
 max_latencies_ms = collections.Counter()
 
 
@@ -51,17 +54,20 @@ def record_event(kind, event, value):
         max_latencies_ms[kind] = max(max_latencies_ms[kind], int(value))
 
 
+class ReasonCounter(logging.Handler):
+    """Counts librdkafka's Metadata requests by the reason in its debug log."""
+
+    def emit(self, record):
+        match = re.search(r"Request metadata for [^:]*: (.*)", record.getMessage())
+        if match:
+            record_event(record.name, "refresh", 1)
+            reason_counts[record.name, match[1]] += 1
+
+
 def create_settings(kind):
-    counts_by_connection = collections.Counter()
-
-    def handle_statistics(text):
-        for name, connection in json.loads(text)["brokers"].items():
-            count, previous_count = connection["req"]["Metadata"], counts_by_connection[name]
-            # The counter starts again when a broker returns.
-            record_event(kind, "refresh", count - previous_count if count >= previous_count else count)
-            counts_by_connection[name] = count
-
-    return {"bootstrap.servers": servers, "statistics.interval.ms": 3000, "stats_cb": handle_statistics, "log_level": 0}
+    logger = logging.Logger(kind)
+    logger.addHandler(ReasonCounter())
+    return {"bootstrap.servers": servers, "debug": "metadata", "logger": logger}
 
 
 def produce_records(topic):
@@ -87,6 +93,7 @@ def start_thread(function, *arguments):
 
 def measure_event(name, duration_seconds, action):
     refresh_counts.clear()
+    reason_counts.clear()
     max_latencies_ms.clear()
     action()
     time.sleep(duration_seconds)
@@ -98,7 +105,7 @@ def measure_event(name, duration_seconds, action):
             f" {max_latencies_ms[library + '-consumer']:5} ms",
             end="",
         )
-    print(flush=True)
+    print("".join(f"\n    {kind}, {reason}: {count}" for (kind, reason), count in sorted(reason_counts.items())), flush=True)
 
 
 pathlib.Path(data_directory).mkdir()

@@ -23,9 +23,13 @@ bin/epochlog cluster start --detach --data-directory "$cluster_directory" \
 bootstrap_servers=$(query_cluster 'cluster["bootstrap_servers"]')
 mapfile -t data_directories < <(query_cluster \
   '*(node["data_directory"] for node in cluster["nodes"] if node["role"] == "broker"), sep="\n"')
-bin/epochlog topic create history --partitions 1333 --bootstrap-server "$bootstrap_servers"
+# The topics of the main job.
+printf 'history-%s\n' {0..11} |
+  xargs -P4 -n1 bin/epochlog topic create --partitions 111 --bootstrap-server "$bootstrap_servers" \
+    --config "retention.ms=$(($2 * 86400000))"
 # Succeeds once every partition has a leader with a committed epoch.
-bin/epochlog consume history --until-end --timeout 60s --bootstrap-server "$bootstrap_servers"
+printf 'history-%s\n' {0..11} |
+  xargs -P4 -n1 bin/epochlog consume --until-end --timeout 60s --bootstrap-server "$bootstrap_servers"
 bin/epochlog cluster stop --data-directory "$cluster_directory"
 
 "$(bin/find-jdk)/bin/java" --enable-native-access=ALL-UNNAMED -cp "$(bin/build-jars)/*:storage/target/test-classes" \

@@ -1,6 +1,7 @@
 import module java.base;
 
 import io.epochlog.kafka.session.ClientConnection;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.server.client.ClientLimits;
@@ -26,14 +27,14 @@ final class TransportBenchmark {
     private static final int WARM_UP_ROUNDS = 2;
 
     public static void main(String[] arguments) throws Exception {
-        Logging.configureLogging();
+        Logging.configureLogging(false);
         int requestsPerSecond = Integer.parseInt(arguments[0]);
         List<Target> targets = new ArrayList<>();
         for (Transport transport : Transport.values()) {
             String name = transport.toString();
             IoLoop loop = IoLoop.start(name, transport, Throwable::printStackTrace);
-            int port = new KafkaListener(loop, List.of(), ClientLimits.DEFAULTS, null, new PrometheusMetrics(0), Echo::new)
-                    .bindPort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            int port = new KafkaListener(loop, List.of(), ClientLimits.DEFAULTS, new PrometheusMetrics(0), Echo::new)
+                    .bindPort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, new ClientListener("default", true, List.of()));
             List<SocketChannel> connections = new ArrayList<>();
             while (connections.size() < CLIENT_THREADS * CONNECTIONS_PER_THREAD) {
                 connections.add(SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)));

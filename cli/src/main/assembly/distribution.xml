@@ -8,6 +8,8 @@
       <includes>
         <include>bin/epochlog</include>
         <include>bin/find-jdk</include>
+        <include>bin/*-aot-cache</include>
+        <include>bench/run-target</include>
         <include>bench/fleet/*</include>
       </includes>
       <fileMode>0755</fileMode>

@@ -14,12 +14,14 @@ import io.epochlog.bench.workload.Workload;
 import io.epochlog.launcher.LocalCluster;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -48,7 +50,7 @@ public final class BenchRun {
         String runId =
                 Long.toString((shard == null ? Instant.now() : shard.startTime()).toEpochMilli(), Character.MAX_RADIX);
         context = RunContext.create(this.workload, options.bootstrapServers(), runId, shard != null);
-        resources = new ResourceSampler(options.cluster());
+        resources = new ResourceSampler(cluster, workload.schedule().faults());
         exchange = shard == null || shard.exchange() == null ? value -> value : shard.exchange();
     }
 
@@ -77,6 +79,9 @@ public final class BenchRun {
                         "warning: the cluster has " + brokerCount + " live brokers, but the workload has brokers="
                                 + workload.topology().brokerCount());
             }
+            if (workload.findExistingTopicPrefix() != null) {
+                return runOnExistingTopics(admin);
+            }
             long startNanos = System.nanoTime();
             boolean isFirstShard = shard == null || shard.index() == 0;
             if (isFirstShard) {
@@ -98,18 +103,43 @@ public final class BenchRun {
                 throw new BenchException("the run was interrupted");
             } finally {
                 if (shouldDeleteTopics) {
-                    deleteTopics(admin);
+                    runCleanup(admin::deleteTopicsAndGroups);
                 }
             }
         }
     }
 
+    /** The groups start at the end offsets, and the verifier counts from there. The topics stay. */
+    private ShardResult runOnExistingTopics(TopicAdmin admin) {
+        if (options.shard() != null || !workload.topicSettings().isEmpty()) {
+            throw new BenchException("existing_topic_prefix needs an unsharded run without topic.* settings");
+        }
+        admin.checkPartitionCounts();
+        long[] endOffsets = admin.listEndOffsets();
+        IntStream.range(0, endOffsets.length)
+                .filter(index -> endOffsets[index] > 0)
+                .forEach(index -> context.verifier().declareOffsetGap(index, 0, endOffsets[index]));
+        admin.commitGroupOffsets(endOffsets);
+        try {
+            selectUnaffectedPartitions(admin);
+            return runClients(admin);
+        } catch (InterruptedException e) {
+            throw new BenchException("the run was interrupted");
+        } finally {
+            runCleanup(admin::deleteGroups);
+        }
+    }
+
     /** A fault's broker index is also the broker's ID in a local cluster; other clusters must follow that. */
     private void selectUnaffectedPartitions(TopicAdmin admin) {
-        Set<Integer> brokerIds =
-                workload.schedule().faults().stream().map(Fault::brokerIndex).collect(Collectors.toSet());
-        if (!brokerIds.isEmpty()) {
-            context.statistics().setUnaffectedPartitions(admin.listPartitionsAvoiding(brokerIds));
+        Map<Set<Integer>, BitSet> partitionsByBrokerIds = new HashMap<>();
+        for (Fault fault : workload.schedule().faults()) {
+            context.statistics()
+                    .setUnaffectedPartitions(
+                            fault,
+                            partitionsByBrokerIds.computeIfAbsent(
+                                    workload.schedule().listAffectedBrokerIndexes(fault),
+                                    admin::listPartitionsAvoiding));
         }
     }
 
@@ -204,8 +234,7 @@ public final class BenchRun {
     private Instant awaitAssignment(ClientFleet clients) throws InterruptedException {
         Workload.Topology topology = workload.topology();
         long expectedPartitionCount = (long) topology.groupCount() * topology.partitionCount();
-        long expectedMemberCount =
-                (long) topology.groupCount() * Math.min(topology.consumerCount(), topology.partitionCount());
+        long expectedMemberCount = (long) topology.groupCount() * workload.countAssignableConsumers();
         List<Integer> previousCounts = List.of();
         for (int second = 1; ; second++) {
             Thread.sleep(Duration.ofSeconds(1));
@@ -330,9 +359,9 @@ public final class BenchRun {
         }
     }
 
-    private void deleteTopics(TopicAdmin admin) {
+    private void runCleanup(Runnable deletion) {
         try {
-            admin.deleteTopicsAndGroups();
+            deletion.run();
         } catch (BenchException e) {
             progress.accept("warning: " + e.getMessage());
         }

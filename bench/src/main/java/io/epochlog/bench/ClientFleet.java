@@ -6,6 +6,7 @@ import io.epochlog.bench.client.ProducerTask;
 import io.epochlog.bench.client.RunContext;
 import io.epochlog.bench.client.light.LightClientPool;
 import io.epochlog.bench.client.stock.StockClientPool;
+import io.epochlog.bench.measure.Measurements;
 import io.epochlog.bench.workload.ProducerSchedule;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ final class ClientFleet implements AutoCloseable {
                 ? stockPool
                 : new LightClientPool(
                         context,
-                        shard == null ? 1 : shard.count(),
+                        shard == null ? 1 : context.workload().clients().countEqualShards(shard.count()),
                         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), localProcessCount));
     }
 
@@ -73,7 +74,7 @@ final class ClientFleet implements AutoCloseable {
 
     String describe() {
         return switch (options.stockClientLimit()) {
-            case BenchOptions.ALL_STOCK -> "stock Java";
+            case BenchOptions.ALL_STOCK -> Measurements.STOCK_CLIENTS;
             case 0 -> "light";
             default -> "light and stock Java";
         };
@@ -98,6 +99,8 @@ final class ClientFleet implements AutoCloseable {
 
     private IntStream selectIndexes(int clientCount) {
         Shard shard = options.shard();
-        return IntStream.range(0, clientCount).filter(index -> shard == null || index % shard.count() == shard.index());
+        return IntStream.range(0, clientCount)
+                .filter(index -> shard == null
+                        || context.workload().clients().selectShardIndex(index, shard.count()) == shard.index());
     }
 }

@@ -24,7 +24,7 @@ import java.util.zip.GZIPOutputStream;
 /** Writes and merges result files: a magic number, a format version, then a {@link ShardResult} as gzipped JSON. */
 public final class ShardFiles {
     private static final int MAGIC = 0x45504252;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int BUFFER_SIZE = 1 << 16;
 
     private ShardFiles() {}

@@ -46,7 +46,8 @@ public final class BrokerNode {
                 update -> store.raiseFeatureVersion(update.image().getFeatureVersion()));
         replicas = new ReplicaManager(runtime, settings.replication(), controller, store);
         GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
-        kafkaApi = new KafkaApi(runtime, settings.kafkaApi(), controller, replicas, store, groups);
+        kafkaApi = new KafkaApi(
+                runtime, settings.kafkaApi(), controller, replicas, store, groups, groups.getTransactionService());
     }
 
     /** Recovers the store, which blocks, and begins to register. Call on the state thread. */
@@ -69,7 +70,12 @@ public final class BrokerNode {
 
     /** Hands over leaderships and leaves ISRs, then runs {@code onReady} to end the process. Call on the state thread. */
     public void prepareStop(Runnable onReady) {
-        new GracefulStop(loop, controller, store, onReady).start();
+        prepareStop(() -> {}, onReady);
+    }
+
+    /** Also runs {@code portCloser} before it disconnects the clients, which would otherwise reconnect. */
+    public void prepareStop(Runnable portCloser, Runnable onReady) {
+        new GracefulStop(loop, controller, store, kafkaApi, portCloser, onReady).start();
     }
 
     public boolean isServing() {

@@ -1,5 +1,6 @@
 package io.epochlog.broker;
 
+import io.epochlog.kafka.KafkaApi;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
@@ -21,21 +22,36 @@ import org.slf4j.LoggerFactory;
 final class GracefulStop {
     private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
     private static final long STEP_TIMEOUT_MS = 2_000;
-    private static final long DRAIN_TIMEOUT_MS = 3_000;
+    private static final long DRAIN_TIMEOUT_MS = 8_000;
     private static final long POLL_INTERVAL_MS = 50;
 
     /** How long clients can still learn the new leaders from this broker after it has left the ISRs. */
     private static final long REDIRECT_MS = 500;
 
+    /** Each disconnected client asks another broker for metadata, so connections close in steps, over 2 s at most. */
+    private static final int MAX_DISCONNECT_STEP_COUNT = 40;
+
+    private static final int MIN_DISCONNECTS_PER_STEP = 25;
+
     private final EventLoop loop;
     private final ControllerChannel controller;
     private final LogStore store;
+    private final KafkaApi kafkaApi;
+    private final Runnable portCloser;
     private final Runnable onReady;
 
-    GracefulStop(EventLoop loop, ControllerChannel controller, LogStore store, Runnable onReady) {
+    GracefulStop(
+            EventLoop loop,
+            ControllerChannel controller,
+            LogStore store,
+            KafkaApi kafkaApi,
+            Runnable portCloser,
+            Runnable onReady) {
         this.loop = loop;
         this.controller = controller;
         this.store = store;
+        this.kafkaApi = kafkaApi;
+        this.portCloser = portCloser;
         this.onReady = onReady;
     }
 
@@ -95,7 +111,20 @@ final class GracefulStop {
             loop.scheduleMs(POLL_INTERVAL_MS, () -> awaitIsrRemoval(identity, deadlineMs));
         } else {
             LOG.info("Broker {} has handed over and stops, with pendingIsrCount={}", identity, pendingCount);
-            loop.scheduleMs(REDIRECT_MS, onReady);
+            loop.scheduleMs(REDIRECT_MS, () -> {
+                portCloser.run();
+                disconnectClients(MIN_DISCONNECTS_PER_STEP, MAX_DISCONNECT_STEP_COUNT);
+            });
+        }
+    }
+
+    private void disconnectClients(int disconnectCount, int remainingStepCount) {
+        int openCount = kafkaApi.closeSessions(disconnectCount);
+        if (openCount <= MIN_DISCONNECTS_PER_STEP || remainingStepCount == 0) {
+            onReady.run();
+        } else {
+            int nextCount = Math.max(MIN_DISCONNECTS_PER_STEP, openCount / remainingStepCount);
+            loop.scheduleMs(POLL_INTERVAL_MS, () -> disconnectClients(nextCount, remainingStepCount - 1));
         }
     }
 

@@ -42,10 +42,15 @@ final class LineageReporter {
         }
     }
 
-    /** Omits the first entry of a pruned history, whose parent is unknown. */
+    /** Omits the first entry of a pruned or archived history, whose parent is unknown. More entries are resident than are sent. */
     private static List<LineageEntry> listNewestEntries(EpochHistory history) {
-        List<EpochEntry> epochs = history.getEntries();
-        int firstIndex = Math.max(history.getStartOffset() > 0 ? 1 : 0, epochs.size() - MAX_ENTRIES_PER_LOG);
+        List<EpochEntry> epochs = history.getResidentEntries();
+        if (epochs.isEmpty()) {
+            return List.of();
+        }
+        int firstIndex = Math.max(
+                history.getStartOffset() > 0 || history.findArchive() != null ? 1 : 0,
+                epochs.size() - MAX_ENTRIES_PER_LOG);
         int parentEpoch = firstIndex == 0 ? -1 : epochs.get(firstIndex - 1).epoch();
         List<LineageEntry> entries = new ArrayList<>();
         for (EpochEntry entry : epochs.subList(firstIndex, epochs.size())) {

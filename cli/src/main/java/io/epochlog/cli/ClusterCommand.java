@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
             ClusterCommand.AddBrokerCommand.class,
             ClusterAddControllersCommand.class,
             ClusterCommand.StopCommand.class,
+            ClusterDefaultsCommand.class,
             ClusterRebalanceCommand.class,
             ClusterRecoverCommand.class,
             ClusterHealthCommand.class,

@@ -17,6 +17,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -68,10 +69,13 @@ public final class ConnectionOptions {
     public Properties getClientProperties() {
         int timeoutMs = Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE);
         Properties properties = new Properties();
-        properties.put("default.api.timeout.ms", Integer.toString(timeoutMs));
+        // The admin client refuses an API timeout below its request timeout, and the file may set either alone.
+        int apiTimeoutMs = parseFileSetting(
+                "default.api.timeout.ms", Math.max(timeoutMs, parseFileSetting("request.timeout.ms", 0)));
+        properties.put("default.api.timeout.ms", Integer.toString(apiTimeoutMs));
         properties.put("max.block.ms", Integer.toString(timeoutMs));
         // Shorter than the operation's timeout, so that a request to a frozen broker is retried at another.
-        properties.put("request.timeout.ms", Integer.toString(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
+        properties.put("request.timeout.ms", Integer.toString(Math.min(apiTimeoutMs, MAX_REQUEST_TIMEOUT_MS)));
         properties.putAll(getFileSettings());
         properties.put(BOOTSTRAP_SERVERS_KEY, getBootstrapServers());
         return properties;
@@ -132,6 +136,11 @@ public final class ConnectionOptions {
             throw new CommandException("bootstrap server '" + address + "' has a port outside 0..65535", e);
         }
         throw new CommandException("bootstrap server '" + address + "' is not HOST:PORT");
+    }
+
+    private int parseFileSetting(String key, int defaultValue) {
+        String text = getFileSettings().get(key);
+        return text == null ? defaultValue : (Integer) ConfigDef.parseType(key, text, ConfigDef.Type.INT);
     }
 
     private Map<String, String> getFileSettings() {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -46,6 +47,9 @@ final class ConsumeCommand implements Callable<Integer> {
 
     @Mixin
     OutputOptions output;
+
+    @Mixin
+    RecordFilter filter;
 
     @Parameters(paramLabel = "TOPIC", description = "Topic name.")
     String topic;
@@ -89,11 +93,15 @@ final class ConsumeCommand implements Callable<Integer> {
     @Nullable
     String keySeparator;
 
+    @Option(names = "--uncommitted", description = "Also print the records of open and aborted transactions.")
+    boolean includesUncommitted;
+
     private long printedCount;
 
     @Override
     public Integer call() throws ExecutionException, InterruptedException, IOException {
         validateOptions();
+        stopsAtEnd |= filter.endTime != null;
         List<TopicPartition> partitions;
         try (Admin admin = connection.createAdmin()) {
             partitions = TopicQueries.selectPartitions(admin, topic, partitionIndexes);
@@ -124,6 +132,14 @@ final class ConsumeCommand implements Callable<Integer> {
         if (startOffset != null && startsAtBeginning) {
             throw new ParameterException(command.commandLine(), "--offset excludes --from-beginning");
         }
+        if (groupId != null && !filter.isEmpty()) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--group excludes --key, --from-time and --until-time: it would commit the omitted records");
+        }
+        if (filter.startTime != null && (startOffset != null || startsAtBeginning)) {
+            throw new ParameterException(command.commandLine(), "--from-time excludes --offset and --from-beginning");
+        }
         if (maxRecordCount < 1) {
             throw new ParameterException(
                     command.commandLine(), "--max-messages=" + maxRecordCount + " must be positive");
@@ -134,7 +150,9 @@ final class ConsumeCommand implements Callable<Integer> {
         Properties properties = connection.getRecordClientProperties();
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
-        if (startsAtBeginning) {
+        properties.put(
+                ConsumerConfig.ISOLATION_LEVEL_CONFIG, includesUncommitted ? "read_uncommitted" : "read_committed");
+        if (startsAtBeginning || filter.endTime != null) {
             properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         }
         properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
@@ -150,6 +168,7 @@ final class ConsumeCommand implements Callable<Integer> {
             return;
         }
         consumer.assign(partitions);
+        filter.seekToStartTime(consumer, partitions);
         if (startOffset != null) {
             Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
@@ -191,6 +210,7 @@ final class ConsumeCommand implements Callable<Integer> {
     private void printBatch(
             KafkaConsumer<byte[], byte[]> consumer, RecordPrinter printer, ConsumerRecords<byte[], byte[]> records)
             throws IOException {
+        Predicate<ConsumerRecord<byte[], byte[]>> isSelected = filter.createPredicate();
         for (TopicPartition partition : records.partitions()) {
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
                 if (printedCount == maxRecordCount) {
@@ -198,8 +218,10 @@ final class ConsumeCommand implements Callable<Integer> {
                     consumer.seek(partition, record.offset());
                     break;
                 }
-                printer.printRecord(record);
-                printedCount++;
+                if (isSelected.test(record)) {
+                    printer.printRecord(record);
+                    printedCount++;
+                }
             }
         }
         printer.flushOutput();

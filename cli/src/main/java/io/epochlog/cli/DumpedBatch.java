@@ -2,9 +2,11 @@ package io.epochlog.cli;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.StringJoiner;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -12,7 +14,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** A batch as {@code log dump} prints it. {@code partition} is set only for a quarantined file. */
+/** A batch as {@code log dump} prints it. {@code partition} is set only for a quarantined file, and {@code transaction} only for a transactional batch or a marker. */
 record DumpedBatch(
         @Nullable String partition,
         long baseOffset,
@@ -24,6 +26,7 @@ record DumpedBatch(
         String compression,
         int sizeBytes,
         int recordCount,
+        @Nullable String transaction,
         @Nullable List<DumpedRecord> records) {
     record DumpedRecord(
             long offset,
@@ -45,6 +48,7 @@ record DumpedBatch(
     static DumpedBatch createFrom(@Nullable PartitionId partitionId, ByteBuffer bytes, boolean includesRecords) {
         RecordBatch batch =
                 MemoryRecords.readableRecords(bytes).batches().iterator().next();
+        TransactionBatches.Kind kind = TransactionBatches.getKind(bytes, 0);
         return new DumpedBatch(
                 partitionId == null ? null : partitionId.toString(),
                 batch.baseOffset(),
@@ -56,13 +60,14 @@ record DumpedBatch(
                 batch.compressionType().name,
                 batch.sizeInBytes(),
                 BatchHeader.getRecordCount(bytes, 0),
+                kind == TransactionBatches.Kind.NONE ? null : kind.name().toLowerCase(Locale.ROOT),
                 includesRecords ? readRecords(batch) : null);
     }
 
     String formatText() {
         StringJoiner lines = new StringJoiner("\n")
                 .add(
-                        "offsets=%d..%d leaderEpoch=%d producerId=%d producerEpoch=%d baseSequence=%d compression=%s sizeBytes=%d recordCount=%d%s"
+                        "offsets=%d..%d leaderEpoch=%d producerId=%d producerEpoch=%d baseSequence=%d compression=%s sizeBytes=%d recordCount=%d%s%s"
                                 .formatted(
                                         baseOffset,
                                         lastOffset,
@@ -73,6 +78,7 @@ record DumpedBatch(
                                         compression,
                                         sizeBytes,
                                         recordCount,
+                                        transaction == null ? "" : " transaction=" + transaction,
                                         partition == null ? "" : " partition=" + partition));
         if (records != null) {
             records.forEach(record -> lines.add(record.formatText()));
@@ -82,7 +88,7 @@ record DumpedBatch(
 
     private static List<DumpedRecord> readRecords(RecordBatch batch) {
         List<DumpedRecord> records = new ArrayList<>();
-        for (Record record : batch) {
+        for (Record record : batch.isControlBatch() ? List.<Record>of() : batch) {
             records.add(new DumpedRecord(
                     record.offset(),
                     record.timestamp(),

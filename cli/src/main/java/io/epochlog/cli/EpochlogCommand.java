@@ -27,6 +27,8 @@ import picocli.CommandLine.Spec;
             BenchCommand.class,
             TopicCommand.class,
             GroupCommand.class,
+            UserCommand.class,
+            AclCommand.class,
             PartitionCommand.class,
             QuarantineCommand.class,
             BrokerCommand.class,

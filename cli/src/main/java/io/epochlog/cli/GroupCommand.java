@@ -1,6 +1,7 @@
 package io.epochlog.cli;
 
 import io.epochlog.cli.operator.GapQueries;
+import io.epochlog.cli.operator.GroupProtectionCommand;
 import io.epochlog.launcher.Topics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -35,7 +37,10 @@ import picocli.CommandLine.Parameters;
             GroupCommand.ListCommand.class,
             GroupCommand.DescribeCommand.class,
             GroupCommand.DeleteCommand.class,
-            GroupResetOffsetsCommand.class
+            GroupResetOffsetsCommand.class,
+            GroupProtectionCommand.ProtectCommand.class,
+            GroupProtectionCommand.UnprotectCommand.class,
+            GroupProtectionCommand.ListCommand.class
         })
 final class GroupCommand {
     record GroupSummary(
@@ -49,6 +54,7 @@ final class GroupCommand {
             @Nullable Long committedOffset,
             @Nullable Long endOffset,
             @Nullable Long lag,
+            @Nullable Long expiredUnread,
             @Nullable String memberId) {}
 
     /** {@code totalLag} is null if the end offset of a partition with a committed offset is unavailable. */
@@ -61,9 +67,16 @@ final class GroupCommand {
             List<Member> members,
             List<PartitionProgress> partitions) {
         String formatText() {
-            Table partitionTable = new Table("TOPIC", "PARTITION", "COMMITTED-OFFSET", "END-OFFSET", "LAG", "MEMBER");
+            Table partitionTable = new Table(
+                    "TOPIC", "PARTITION", "COMMITTED-OFFSET", "END-OFFSET", "LAG", "EXPIRED-UNREAD", "MEMBER");
             partitions.forEach(row -> partitionTable.addRow(
-                    row.topic(), row.partition(), row.committedOffset(), row.endOffset(), row.lag(), row.memberId()));
+                    row.topic(),
+                    row.partition(),
+                    row.committedOffset(),
+                    row.endOffset(),
+                    row.lag(),
+                    row.expiredUnread(),
+                    row.memberId()));
             Table memberTable = new Table("MEMBER", "INSTANCE", "CLIENT", "HOST", "PARTITIONS");
             members.forEach(row -> memberTable.addRow(
                     row.memberId(), row.instanceId(), row.clientId(), row.host(), row.partitionCount()));
@@ -190,19 +203,27 @@ final class GroupCommand {
             GapQueries gaps = new GapQueries(connection, List.of(committedOffsets, endOffsets));
             Map<TopicPartition, Long> committedCounts = gaps.subtractGaps(committedOffsets);
             Map<TopicPartition, Long> endCounts = gaps.subtractGaps(endOffsets);
+            Map<TopicPartition, Long> startCounts =
+                    gaps.subtractGaps(TopicQueries.fetchAvailableOffsets(admin, ledPartitions, OffsetSpec.earliest()));
             List<PartitionProgress> rows = new ArrayList<>();
             for (TopicPartition partition : partitions) {
                 Long committedOffset = committedOffsets.get(partition);
                 Long endOffset = endOffsets.get(partition);
                 Long committedCount = committedCounts.get(partition);
                 Long endCount = endCounts.get(partition);
-                Long lag = committedCount == null || endCount == null ? null : Math.max(0, endCount - committedCount);
+                Long startCount = startCounts.get(partition);
+                Long expiredCount =
+                        committedCount == null || startCount == null ? null : Math.max(0, startCount - committedCount);
+                Long lag = committedCount == null || endCount == null
+                        ? null
+                        : Math.max(0, endCount - committedCount - Objects.requireNonNullElse(expiredCount, 0L));
                 rows.add(new PartitionProgress(
                         partition.topic(),
                         partition.partition(),
                         committedOffset,
                         endOffset,
                         lag,
+                        expiredCount,
                         owners.get(partition)));
             }
             return rows;
@@ -221,6 +242,10 @@ final class GroupCommand {
             } catch (ExecutionException e) {
                 if (e.getCause() instanceof GroupIdNotFoundException) {
                     throw createUnknownGroupFailure(groupId);
+                }
+                if (e.getCause() instanceof PolicyViolationException) {
+                    throw new CommandException(
+                            "group '" + groupId + "' is protected; 'epochlog group unprotect' releases it");
                 }
                 if (e.getCause() instanceof GroupNotEmptyException) {
                     throw createActiveGroupFailure(groupId);

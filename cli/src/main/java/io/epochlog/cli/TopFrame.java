@@ -1,6 +1,8 @@
 package io.epochlog.cli;
 
 import io.epochlog.cli.operator.HealthReport;
+import io.epochlog.kafka.operator.ClientUsage;
+import io.epochlog.kafka.operator.OperatorResponse;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,7 +20,13 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code cluster top} shows: a sample, with rates since the previous one. Null means unknown. */
-record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> topics, List<GroupRow> groups) {
+record TopFrame(
+        HealthReport health,
+        List<BrokerRow> brokers,
+        List<TopicRow> topics,
+        List<GroupRow> groups,
+        List<ClientRow> clients) {
+    private static final int MAX_CLIENT_COUNT = 20;
     private static final int MAX_NAME_LENGTH = 36;
     /** The empty line and the header of a table. */
     private static final int TABLE_OVERHEAD_LINES = 2;
@@ -29,7 +37,17 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
             int leaderCount,
             int replicaCount,
             int outOfSyncCount,
-            @Nullable Long recordsPerSecond) {}
+            @Nullable Long recordsPerSecond,
+            @Nullable Long usableDiskBytes,
+            @Nullable Long produceP99Ms) {}
+
+    record ClientRow(
+            String clientId,
+            String user,
+            String address,
+            long requestsPerSecond,
+            long sentBytesPerSecond,
+            long receivedBytesPerSecond) {}
 
     record TopicRow(
             String name,
@@ -80,7 +98,19 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
                 .sorted(Comparator.comparingLong((GroupRow row) -> -Objects.requireNonNullElse(row.lag(), 0L))
                         .thenComparing(GroupRow::groupId))
                 .toList();
-        return new TopFrame(current.health(), listBrokers(current, produceRate), topics, groups);
+        List<ClientRow> clients = ClientUsage.selectBusiest(
+                        current.usagesByBrokerId().values().stream().flatMap(usage -> usage.busiestClients().stream()),
+                        MAX_CLIENT_COUNT)
+                .stream()
+                .map(usage -> new ClientRow(
+                        usage.name().clientId(),
+                        usage.name().userName(),
+                        usage.address(),
+                        usage.requestCount(),
+                        usage.requestBytes(),
+                        usage.responseBytes()))
+                .toList();
+        return new TopFrame(current.health(), listBrokers(current, produceRate), topics, groups, clients);
     }
 
     /** Returns at most about {@code maxLineCount} lines; the tables share them equally. */
@@ -89,14 +119,17 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
         if (brokers.isEmpty()) {
             return lines;
         }
-        Table brokerTable = new Table("BROKER", "ADDRESS", "LEADERS", "REPLICAS", "OUT-OF-SYNC", "RECORDS/S");
+        Table brokerTable =
+                new Table("BROKER", "ADDRESS", "LEADERS", "REPLICAS", "OUT-OF-SYNC", "RECORDS/S", "FREE-GB", "P99-MS");
         brokers.forEach(row -> brokerTable.addRow(
                 row.id(),
                 Objects.requireNonNullElse(row.address(), "DOWN"),
                 row.leaderCount(),
                 row.replicaCount(),
                 row.outOfSyncCount(),
-                formatCount(row.recordsPerSecond())));
+                formatCount(row.recordsPerSecond()),
+                row.usableDiskBytes() == null ? null : formatCount(row.usableDiskBytes() / 1_000_000_000),
+                formatCount(row.produceP99Ms())));
         Table topicTable = new Table("TOPIC", "PARTITIONS", "UNDER-REPLICATED", "RECORDS/S");
         topics.forEach(row -> topicTable.addRow(
                 shortenName(row.name()),
@@ -111,11 +144,15 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
                 formatCount(row.recordsPerSecond()),
                 formatCount(row.lag())));
 
-        int rowLimit = Math.max(brokers.size(), Math.max(topics.size(), groups.size()));
+        List<Table> tables = new ArrayList<>(List.of(brokerTable, topicTable, groupTable));
+        if (!clients.isEmpty()) {
+            tables.add(createClientTable());
+        }
+        int rowLimit = Math.max(Math.max(brokers.size(), clients.size()), Math.max(topics.size(), groups.size()));
         while (rowLimit > 1 && lines.size() + countTableLines(rowLimit) > maxLineCount) {
             rowLimit--;
         }
-        for (Table table : List.of(brokerTable, topicTable, groupTable)) {
+        for (Table table : tables) {
             List<String> tableLines = table.toString().lines().toList();
             int rowCount = tableLines.size() - 1;
             lines.add("");
@@ -127,8 +164,21 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
         return lines;
     }
 
+    private Table createClientTable() {
+        Table table = new Table("CLIENT-ID", "USER", "ADDRESS", "REQUESTS/S", "SENT-KB/S", "RECEIVED-KB/S");
+        clients.forEach(row -> table.addRow(
+                shortenName(row.clientId()),
+                shortenName(row.user()),
+                row.address(),
+                formatCount(row.requestsPerSecond()),
+                formatCount(row.sentBytesPerSecond() / 1_000),
+                formatCount(row.receivedBytesPerSecond() / 1_000)));
+        return table;
+    }
+
     private int countTableLines(int rowLimit) {
         return 3 * TABLE_OVERHEAD_LINES
+                + (clients.isEmpty() ? 0 : TABLE_OVERHEAD_LINES + Math.min(clients.size(), rowLimit))
                 + Math.min(brokers.size(), rowLimit)
                 + Math.min(topics.size(), rowLimit)
                 + Math.min(groups.size(), rowLimit);
@@ -156,13 +206,18 @@ record TopFrame(HealthReport health, List<BrokerRow> brokers, List<TopicRow> top
             }
         }
         List<BrokerRow> rows = new ArrayList<>();
-        totalsById.forEach((id, totals) -> rows.add(new BrokerRow(
-                id,
-                totals.address,
-                totals.leaderCount,
-                totals.replicaCount,
-                totals.outOfSyncCount,
-                produceRate.apply(totals.ledUserPartitions))));
+        totalsById.forEach((id, totals) -> {
+            OperatorResponse.Usage usage = sample.usagesByBrokerId().get(id);
+            rows.add(new BrokerRow(
+                    id,
+                    totals.address,
+                    totals.leaderCount,
+                    totals.replicaCount,
+                    totals.outOfSyncCount,
+                    produceRate.apply(totals.ledUserPartitions),
+                    usage == null ? null : Long.valueOf(usage.usableDiskBytes()),
+                    usage == null || usage.produceP99Ms() < 0 ? null : Long.valueOf(usage.produceP99Ms())));
+        });
         rows.sort(Comparator.comparingInt((BrokerRow row) -> -row.outOfSyncCount()));
         return rows;
     }

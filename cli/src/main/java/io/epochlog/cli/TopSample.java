@@ -2,6 +2,8 @@ package io.epochlog.cli;
 
 import io.epochlog.cli.operator.GapQueries;
 import io.epochlog.cli.operator.HealthReport;
+import io.epochlog.cli.operator.UsageQueries;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.launcher.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,7 +31,8 @@ record TopSample(
         List<Node> brokers,
         List<TopicDescription> topics,
         List<Group> groups,
-        Map<TopicPartition, Long> endOffsets) {
+        Map<TopicPartition, Long> endOffsets,
+        Map<Integer, OperatorResponse.Usage> usagesByBrokerId) {
     record Group(String groupId, @Nullable String state, Map<TopicPartition, Long> committedOffsets) {}
 
     /** A failed query yields an empty sample with the status {@code UNREACHABLE}. */
@@ -60,10 +63,17 @@ record TopSample(
                     metadata.liveBrokers(),
                     topics,
                     groupsWithoutGaps,
-                    gaps.subtractGaps(endOffsets));
+                    gaps.subtractGaps(endOffsets),
+                    UsageQueries.fetchUsages(connection));
         } catch (ExecutionException e) {
             return new TopSample(
-                    System.nanoTime(), HealthReport.createUnreachable(e), List.of(), List.of(), List.of(), Map.of());
+                    System.nanoTime(),
+                    HealthReport.createUnreachable(e),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    Map.of(),
+                    Map.of());
         }
     }
 

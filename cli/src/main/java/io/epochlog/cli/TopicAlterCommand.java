@@ -1,18 +1,14 @@
 package io.epochlog.cli;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
+import io.epochlog.cli.operator.SettingChangeOptions;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,28 +25,16 @@ final class TopicAlterCommand extends AdminCommand {
     @Nullable
     Integer partitionCount;
 
-    @Option(names = "--config", paramLabel = "KEY=VALUE", description = "Setting to change. Repeatable.")
-    Map<String, String> settings = new LinkedHashMap<>();
-
-    @Option(names = "--delete-config", paramLabel = "KEY", description = "Setting to reset to its default. Repeatable.")
-    List<String> resetKeys = new ArrayList<>();
+    @Mixin
+    SettingChangeOptions change;
 
     @Override
     protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
-        List<AlterConfigOp> operations = new ArrayList<>();
-        resetKeys.forEach(
-                key -> operations.add(new AlterConfigOp(new ConfigEntry(key, null), AlterConfigOp.OpType.DELETE)));
-        settings.forEach((key, value) ->
-                operations.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
-        if (operations.isEmpty() && partitionCount == null) {
+        if (change.isEmpty() && partitionCount == null) {
             throw new CommandException("nothing to change; give --partitions, --config or --delete-config");
         }
         addPartitions(admin, new CreatePartitionsOptions().validateOnly(true));
-        if (!operations.isEmpty()) {
-            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), operations))
-                    .all()
-                    .get();
-        }
+        change.applyChange(admin, connection, name);
         addPartitions(admin, new CreatePartitionsOptions());
         output.print(Map.of("altered", name), () -> "Altered topic " + name + ".");
     }

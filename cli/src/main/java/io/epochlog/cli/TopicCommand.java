@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -76,14 +77,17 @@ final class TopicCommand {
         @Option(
                 names = "--partitions",
                 paramLabel = "COUNT",
-                description = "Number of partitions. Default: ${DEFAULT-VALUE}.")
-        int partitionCount = 1;
+                description = "Number of partitions. Default: the cluster's num.partitions.")
+        @Nullable
+        Integer partitionCount;
 
         @Option(
                 names = "--replication-factor",
                 paramLabel = "COUNT",
-                description = "Replicas of each partition, at least 3. Default: ${DEFAULT-VALUE}.")
-        short replicationFactor = 3;
+                description =
+                        "Replicas of each partition, at least 3. Default: the cluster's default.replication.factor.")
+        @Nullable
+        Short replicationFactor;
 
         @Option(
                 names = "--config",
@@ -97,17 +101,18 @@ final class TopicCommand {
         @Override
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             // The protocol reads -1 as "use the default".
-            if (partitionCount < 1 || replicationFactor < 1) {
-                throw new CommandException("partitions=%d and replication-factor=%d must be positive"
-                        .formatted(partitionCount, replicationFactor));
+            if ((partitionCount != null && partitionCount < 1)
+                    || (replicationFactor != null && replicationFactor < 1)) {
+                throw new CommandException("--partitions and --replication-factor must be positive");
             }
-            CreateTopicsResult result = admin.createTopics(
-                    List.of(new NewTopic(name, partitionCount, replicationFactor).configs(settings)));
+            CreateTopicsResult result = admin.createTopics(List.of(
+                    new NewTopic(name, Optional.ofNullable(partitionCount), Optional.ofNullable(replicationFactor))
+                            .configs(settings)));
             try {
-                result.all().get();
+                int createdCount = result.numPartitions(name).get();
                 output.print(
                         new TreeMap<>(Map.of("name", name, "created", true)),
-                        () -> "Created topic %s with %d partitions.".formatted(name, partitionCount));
+                        () -> "Created topic %s with %d partitions.".formatted(name, createdCount));
             } catch (ExecutionException e) {
                 if (!(ignoresExistingTopic && e.getCause() instanceof TopicExistsException)) {
                     throw e;

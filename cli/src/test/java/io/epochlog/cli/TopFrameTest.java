@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.operator.ControllerHealth;
 import io.epochlog.cli.operator.HealthReport;
+import io.epochlog.kafka.operator.ClientName;
+import io.epochlog.kafka.operator.ClientUsage;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.launcher.ClusterHealth;
 import io.epochlog.launcher.ClusterMetadata;
 import java.util.List;
@@ -41,9 +44,10 @@ class TopFrameTest {
         assertThat(frame.groups()).containsExactly(new TopFrame.GroupRow("billing", "Stable", 1, 50L, 160L));
         assertThat(frame.brokers())
                 .containsExactly(
-                        new TopFrame.BrokerRow(2, null, 0, 2, 2, null),
-                        new TopFrame.BrokerRow(0, "host:9092", 1, 2, 0, 100L),
-                        new TopFrame.BrokerRow(1, "host:9093", 1, 2, 0, 10L));
+                        new TopFrame.BrokerRow(2, null, 0, 2, 2, null, null, null),
+                        new TopFrame.BrokerRow(0, "host:9092", 1, 2, 0, 100L, 5_000_000_000L, 12L),
+                        new TopFrame.BrokerRow(1, "host:9093", 1, 2, 0, 10L, 7L, null));
+        assertThat(frame.clients()).containsExactly(new TopFrame.ClientRow("\033[2J", "gate", "10.0.0.1", 20, 600, 80));
     }
 
     @Test
@@ -71,7 +75,7 @@ class TopFrameTest {
                 .hasSize(24)
                 .noneMatch(line -> line.contains("\033"))
                 .anyMatch(line -> line.matches("\\\\x1b\\[2J\\\\x0a0 .* 1,000"));
-        assertThat(lines.getLast()).isEqualTo("(91 more)");
+        assertThat(lines.get(20)).isEqualTo("(94 more)");
     }
 
     private static TopSample createSample(
@@ -89,6 +93,19 @@ class TopFrameTest {
                         Set.of()),
                 List.of(),
                 new ControllerHealth(1000, List.of(1000), List.of(), List.of(), null));
-        return new TopSample(TimeUnit.SECONDS.toNanos(timeSeconds), health, LIVE_NODES, topics, groups, endOffsets);
+        List<ClientUsage> clients =
+                List.of(new ClientUsage(new ClientName("gate", "\033[2J"), "10.0.0.1", 10, 300, 40));
+        return new TopSample(
+                TimeUnit.SECONDS.toNanos(timeSeconds),
+                health,
+                LIVE_NODES,
+                topics,
+                groups,
+                endOffsets,
+                Map.of(
+                        0,
+                        new OperatorResponse.Usage(5_000_000_000L, 12, clients),
+                        1,
+                        new OperatorResponse.Usage(7, -1, clients)));
     }
 }

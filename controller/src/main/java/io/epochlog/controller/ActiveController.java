@@ -3,10 +3,13 @@ package io.epochlog.controller;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.EpochLineage;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.raft.MetadataLog;
@@ -48,6 +51,8 @@ final class ActiveController {
     private final TopicOperations topics;
     private final TopicIdRetirement topicIdRetirement;
     private final LeaderBalancer balancer;
+    private final LoadBalancer loadBalancer;
+    private final BrokerDrainer drainer;
     private final FeatureUpgrade upgrade;
     private final BarrierTracker barriers;
     private final long activationId;
@@ -89,6 +94,7 @@ final class ActiveController {
         topicIdRetirement =
                 new TopicIdRetirement(detector::getObservedMs, settings.limits().topicIdLifetimeMs());
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
+        loadBalancer = new LoadBalancer(elections, detector, metrics, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
@@ -99,9 +105,13 @@ final class ActiveController {
             membership.runMaintenance(batch);
             topicIdRetirement.runRound(batch);
         });
-        balanceTrigger = queue.createTrigger(balancer::runRound);
+        balanceTrigger = queue.createTrigger(batch -> {
+            balancer.runRound(batch);
+            loadBalancer.runRound(batch, runtime.loop().getWallClockMs());
+        });
         reassignmentTrigger = queue.createTrigger(reassignments::runRound);
-        drainTrigger = queue.createTrigger(new BrokerDrainer(elections, detector::getObservedMs)::runRound);
+        drainer = new BrokerDrainer(elections, detector::getObservedMs);
+        drainTrigger = queue.createTrigger(drainer::runRound);
     }
 
     /** Writes the first entry, which names the cluster if it is new, and runs {@code onCommitted}. */
@@ -145,6 +155,20 @@ final class ActiveController {
 
     LeaderBalancer getBalancer() {
         return balancer;
+    }
+
+    LoadBalancer getLoadBalancer() {
+        return loadBalancer;
+    }
+
+    /** Notes that {@code broker} has no CPU time to spare. */
+    void recordSaturation(BrokerIncarnation broker) {
+        balancer.recordSaturation(broker);
+        recordBusyBroker();
+    }
+
+    void recordBusyBroker() {
+        drainer.recordBusyBroker();
     }
 
     SlowBrokerPolicy getSlowBrokers() {
@@ -226,6 +250,7 @@ final class ActiveController {
             case ControllerRequest.AddPartitions add -> topics.addPartitions(batch, add);
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(batch, alter);
             case ControllerRequest.AlterAcls alter -> SecurityOperations.alterAcls(batch, alter);
+            case ControllerRequest.AlterQuotas alter -> SecurityOperations.alterQuotas(batch, alter);
             case ControllerRequest.AlterUser alter -> SecurityOperations.alterUser(batch, alter);
             case ControllerRequest.AllocateProducerIds _ -> reply = allocateProducerIds(batch);
             case ControllerRequest.GetLineage get -> reply = getLineage(batch, get);
@@ -249,6 +274,8 @@ final class ActiveController {
                 reassignments.setThrottle(batch, throttle.bytesPerSecond());
             case ControllerRequest.ListReassignments _ ->
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
+            case ControllerRequest.AlterClusterSettings alter -> topics.alterClusterSettings(batch, alter);
+            case ControllerRequest.SetProtection protection -> GroupProtections.setProtection(batch, protection);
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
             case ControllerRequest.FinalizeUpgrade _ -> {
@@ -264,6 +291,12 @@ final class ActiveController {
     }
 
     private static ControllerReply allocateProducerIds(WriteBatch batch) {
+        if (DescentGuard.isProvisional(batch.getImage())) {
+            // A producer would keep its ID after the older cluster, which has issued the same one, is recovered.
+            throw new RequestException(
+                    ControllerError.TIMED_OUT,
+                    "producer IDs are allocated once " + PartitionState.MIN_REPLICA_COUNT + " brokers have registered");
+        }
         long firstProducerId = batch.getState().getNextProducerId();
         batch.addRecord(new ControllerRecord.SetNextProducerId(firstProducerId + PRODUCER_ID_BLOCK_SIZE));
         return new ControllerReply.ProducerIdBlock(firstProducerId, PRODUCER_ID_BLOCK_SIZE);
@@ -334,7 +367,8 @@ final class ActiveController {
                 leaderless.stream()
                         .limit(MAX_DESCRIBED_RECOVERIES)
                         .map(partitionId -> recoveries.describeElection(batch, partitionId))
-                        .toList());
+                        .toList(),
+                loadBalancer.isBalancing());
     }
 
     private ReplicaPlacer createPlacer(ControllerState state) {

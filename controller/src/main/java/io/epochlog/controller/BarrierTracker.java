@@ -93,6 +93,7 @@ final class BarrierTracker {
                     ControllerRequest.DeleteRecords _,
                     ControllerRequest.AlterAcls _,
                     ControllerRequest.AlterUser _,
+                    ControllerRequest.AlterQuotas _,
                     ControllerRequest.AllocateProducerIds _,
                     ControllerRequest.DeclareLost _,
                     ControllerRequest.ForceElection _,
@@ -101,6 +102,8 @@ final class BarrierTracker {
                     ControllerRequest.Decommission _,
                     ControllerRequest.CancelDecommission _,
                     ControllerRequest.SetReassignmentThrottle _,
+                    ControllerRequest.SetProtection _,
+                    ControllerRequest.AlterClusterSettings _,
                     ControllerRequest.FinalizeUpgrade _ -> true;
             default -> false;
         };
@@ -212,12 +215,15 @@ final class BarrierTracker {
         if (memberIds.isEmpty() || memberIds.equals(quorum.memberIds())) {
             putQuorum(batch, new BrokerQuorum(quorum.memberIds(), List.of(), quorum.barrier()));
         } else {
+            // A recovery from copies that name no members takes any majority of the brokers, so one of those must
+            // learn of the first members before they acknowledge a change on their own.
+            List<Integer> previousIds = quorum.equals(BrokerQuorum.EMPTY) ? listEligibleIds(batch) : quorum.memberIds();
             batch.addBarrier();
             putQuorum(
                     batch,
                     new BrokerQuorum(
                             memberIds,
-                            quorum.memberIds(),
+                            previousIds,
                             batch.getImage().getHistory().lastBarrier()));
         }
     }

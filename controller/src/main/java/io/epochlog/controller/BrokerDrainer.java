@@ -19,13 +19,27 @@ final class BrokerDrainer {
     /** A broker can stay drained for hours, and each round scans its replicas. */
     private static final long IDLE_INTERVAL_MS = 500;
 
+    /** A busy broker needs this long for the connections, lookups and retries of one small round. */
+    private static final long BUSY_ROUND_PAUSE_MS = 300;
+
+    private static final long BUSY_EXPIRY_MS = 1_000;
+
+    /** Leaves a stopping broker time to move any remaining leaderships in large rounds. */
+    private static final long MAX_PACED_MS = 5_000;
+
     private final LeaderElections elections;
     private final LongSupplier clockMs;
     private final Map<BrokerIncarnation, Drain> drains = new HashMap<>();
+    private long busyEndMs;
 
     BrokerDrainer(LeaderElections elections, LongSupplier clockMs) {
         this.elections = elections;
         this.clockMs = clockMs;
+    }
+
+    /** Notes that some broker has little CPU time to spare. */
+    void recordBusyBroker() {
+        busyEndMs = clockMs.getAsLong() + BUSY_EXPIRY_MS;
     }
 
     void runRound(WriteBatch batch) {
@@ -40,6 +54,7 @@ final class BrokerDrainer {
     private final class Drain {
         private final BrokerIncarnation broker;
         private final MoveWindow window = new MoveWindow(INITIAL_MOVE_COUNT, MAX_MOVE_COUNT, /* growthDivisor= */ 1);
+        private final long pacingEndMs = clockMs.getAsLong() + MAX_PACED_MS;
         private long nextRoundMs;
 
         Drain(BrokerIncarnation broker) {
@@ -47,10 +62,17 @@ final class BrokerDrainer {
         }
 
         void moveLeaderships(WriteBatch batch) {
-            if (clockMs.getAsLong() < nextRoundMs) {
+            long nowMs = clockMs.getAsLong();
+            if (nowMs < nextRoundMs) {
                 return;
             }
             window.beginRound(batch);
+            // The clients of a slow broker are already waiting, so its drain is never paced.
+            boolean paced = nowMs < Math.min(busyEndMs, pacingEndMs)
+                    && !batch.getImage().isSlow(broker);
+            if (paced) {
+                window.shrinkRound();
+            }
             for (PartitionId partitionId :
                     batch.getState().getPartitionIndex().getLoad(broker.brokerId()).partitions().stream()
                             .filter(id -> broker.equals(batch.getPartition(id).leader()))
@@ -61,9 +83,10 @@ final class BrokerDrainer {
                 }
                 if (elections.drainLeadership(batch, partitionId)) {
                     window.recordMove(partitionId);
+                    nextRoundMs = paced ? nowMs + BUSY_ROUND_PAUSE_MS : nowMs;
                 }
             }
-            nextRoundMs = clockMs.getAsLong() + IDLE_INTERVAL_MS;
+            nextRoundMs = nowMs + IDLE_INTERVAL_MS;
         }
     }
 }

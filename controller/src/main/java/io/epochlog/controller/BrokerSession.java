@@ -6,6 +6,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.FollowerReport;
+import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.PeerConnection;
@@ -57,9 +58,20 @@ final class BrokerSession {
             case BrokerMessage.Register register -> registrationHandler.handleRegister(register);
             case BrokerMessage.Heartbeat heartbeat -> handleHeartbeat(heartbeat);
             case BrokerMessage.Request request -> queueRequest(request);
+            case BrokerMessage.Busy _ -> controller.recordBusyBroker();
             case BrokerMessage.Saturated _ -> {
                 if (identity != null) {
-                    controller.getBalancer().recordSaturation(identity);
+                    controller.recordSaturation(identity);
+                }
+            }
+            case BrokerMessage.Rebuilding _ -> {
+                if (identity != null) {
+                    controller.getBalancer().recordRebuild(identity);
+                }
+            }
+            case BrokerMessage.ReportLoad(LoadReport report) -> {
+                if (identity != null) {
+                    controller.getLoadBalancer().recordReport(identity, report);
                 }
             }
             case BrokerMessage.ReportFollowers(FollowerReport report) -> handleFollowerReport(report);

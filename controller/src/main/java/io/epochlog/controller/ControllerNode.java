@@ -156,7 +156,7 @@ public final class ControllerNode {
         if (activeController == null) {
             return true;
         }
-        if (report.refusesImage(getImage())) {
+        if (DescentGuard.requiresHalt(report, getImage())) {
             if (guard.findHaltReason() == null) {
                 activeController.getQueue().addOperation(guard::haltIfRefused);
             }

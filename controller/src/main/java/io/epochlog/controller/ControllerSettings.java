@@ -22,7 +22,7 @@ public record ControllerSettings(
         StateLimits limits) {
     public static final ControllerSettings DEFAULTS = new ControllerSettings(
             new FailureDetection(50, 1_000, 1_500, 1_500, 200),
-            new LeaderBalance(250, 5_000, 160),
+            new LeaderBalance(250, 5_000, 160, 8, 100_000),
             new Distribution(4_096, 8 << 20, 32),
             2_000,
             1_000,
@@ -103,8 +103,11 @@ public record ControllerSettings(
      *
      * @param delayMs how long a broker must have been healthy first
      * @param movesPerBroker the most leaderships that one broker receives per round; 0 disables the return
+     * @param maxExcessPercent how far above the mean a broker's load may stay; 0 keeps the preferred replicas as assigned
+     * @param minLoad the load, in microseconds per second, up to which no broker is worth relieving
      */
-    public record LeaderBalance(long intervalMs, long delayMs, int movesPerBroker) {}
+    public record LeaderBalance(
+            long intervalMs, long delayMs, int movesPerBroker, int maxExcessPercent, long minLoad) {}
 
     /**
      * How metadata reaches brokers.

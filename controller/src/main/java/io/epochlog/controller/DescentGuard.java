@@ -5,7 +5,9 @@ import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -79,6 +81,16 @@ final class DescentGuard {
                         + " did. Start the others or, if their disks are lost, " + REMEDY + " with --lost-brokers";
     }
 
+    /** Returns whether the cluster has too few brokers for a topic. It may then consist of an older cluster's emptied disks. */
+    static boolean isProvisional(MetadataImage image) {
+        return image.getBrokers().size() < PartitionState.MIN_REPLICA_COUNT
+                && image.getTopics().isEmpty();
+    }
+
+    static boolean requiresHalt(MetadataReport report, MetadataImage image) {
+        return report.refusesImage(image) || (report.isForeignTo(image) && isProvisional(image));
+    }
+
     /** A deposed controller also sees refusals, but its batch never commits. */
     void haltIfRefused(WriteBatch batch) {
         String reason =
@@ -97,7 +109,10 @@ final class DescentGuard {
 
     private @Nullable String findRefusal(MetadataImage image) {
         Map.Entry<Integer, MetadataReport> refusal =
-                reports.selectReports(report -> report.refusesImage(image)).firstEntry();
+                reports.selectReports(report -> requiresHalt(report, image)).firstEntry();
+        if (refusal != null && refusal.getValue().isForeignTo(image)) {
+            return describeForeignBroker(image, refusal.getKey(), refusal.getValue());
+        }
         return refusal == null
                 ? null
                 : "the controllers are halted: their metadata (generation=" + image.getGeneration() + ", index="
@@ -108,7 +123,18 @@ final class DescentGuard {
                         + REMEDY;
     }
 
-    /** A new cluster ID would make every broker of an existing cluster stop as foreign. */
+    private static String describeForeignBroker(MetadataImage image, int brokerId, MetadataReport report) {
+        List<Integer> newBrokerIds = image.getBrokers().stream()
+                .map(broker -> broker.identity().brokerId())
+                .toList();
+        return "the controllers are halted: they and brokers " + newBrokerIds + " formed the new clusterId="
+                + image.getClusterId() + ", which has no topic, but brokerId=" + brokerId + " belongs to clusterId="
+                + report.clusterId() + ". To return to that cluster, stop the new one's nodes and move their data"
+                + " directories away, with any users and ACLs in them. To keep the new one, stop that broker. Then "
+                + REMEDY;
+    }
+
+    /** A new cluster would have to be discarded before the existing one can be recovered. */
     private @Nullable String findReasonNotToCreateCluster() {
         Map.Entry<Integer, MetadataReport> member =
                 reports.selectReports(report -> report.clusterId() != null).firstEntry();

@@ -11,7 +11,7 @@ import org.pcollections.PSortedSet;
 
 /**
  * Returns leadership to preferred replicas in a few growing rounds. A broker gets its next round once it has served the
- * previous one without being saturated. Confined to the state thread.
+ * previous one without being saturated, and a recently saturated one gets small rounds. Confined to the state thread.
  */
 final class LeaderBalancer {
     /** Bounds the work of one round when most unbalanced partitions cannot move yet. */
@@ -66,8 +66,15 @@ final class LeaderBalancer {
     void recordSaturation(BrokerIncarnation broker) {
         Receiver receiver = receivers.get(broker);
         if (receiver != null) {
+            receiver.saturationEndMs = detector.getObservedMs() + MAX_ROUND_PAUSE_MS;
             receiver.nextRoundMs = Math.min(receiver.deadlineMs, detector.getObservedMs() + ROUND_PAUSE_MS);
         }
+    }
+
+    /** Notes that {@code broker} is rebuilding, which takes about as much CPU time as its leaderships would. */
+    void recordRebuild(BrokerIncarnation broker) {
+        receivers.computeIfAbsent(broker, _ -> new Receiver()).rebuildExpiryMs =
+                detector.getObservedMs() + ROUND_PAUSE_MS;
     }
 
     void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
@@ -95,17 +102,28 @@ final class LeaderBalancer {
         private final MoveWindow window = new MoveWindow(8, settings.movesPerBroker(), /* growthDivisor= */ 1);
         private long nextRoundMs;
         private long deadlineMs;
+        private long rebuildExpiryMs;
+        private long saturationEndMs;
+        private int roundCount;
+        private boolean roundCounted;
         private boolean roundDue = true;
 
         void beginRound(WriteBatch batch) {
             window.beginRound(batch);
-            roundDue = detector.getObservedMs() >= nextRoundMs;
+            roundDue = detector.getObservedMs() >= Math.max(nextRoundMs, rebuildExpiryMs);
+            if (detector.getObservedMs() < saturationEndMs) {
+                window.shrinkRound();
+            }
+            roundCounted = false;
         }
 
         void recordMove(PartitionId partitionId) {
             window.recordMove(partitionId);
             nextRoundMs = detector.getObservedMs() + ROUND_PAUSE_MS;
-            deadlineMs = detector.getObservedMs() + MAX_ROUND_PAUSE_MS;
+            roundCount += roundCounted ? 0 : 1;
+            roundCounted = true;
+            // The first rounds cause most of the compilation.
+            deadlineMs = detector.getObservedMs() + MAX_ROUND_PAUSE_MS / roundCount;
         }
     }
 }

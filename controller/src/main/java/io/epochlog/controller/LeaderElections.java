@@ -8,13 +8,19 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses and records leaders. Confined to the state thread. Between log entries, every leader is live. */
 final class LeaderElections {
+    /** The blocks of a broker with fewer partitions would not spread evenly over its successors. */
+    private static final int MIN_PREFERRED_COUNT_FOR_BLOCKS = 64;
+
     private final IntPredicate isSuspect;
     private final IntPredicate isDiskFull;
     private final ControllerMetrics metrics;
@@ -46,20 +52,38 @@ final class LeaderElections {
         List<PartitionId> partitionIds =
                 batch.getState().getPartitionIndex().getLoad(brokerId).partitions();
         batch.countInputs(partitionIds.size());
+        Predicate<PartitionId> isLed = partitionId -> {
+            BrokerIncarnation leader = batch.getPartition(partitionId).leader();
+            return leader != null && leader.brokerId() == brokerId;
+        };
+        long remainingLedCount = partitionIds.stream().filter(isLed).count();
         for (PartitionId partitionId : partitionIds) {
-            reconcilePartition(batch, partitionId);
+            remainingLedCount -= isLed.test(partitionId) ? 1 : 0;
+            // The last leaderships move singly, which evens out the successors' shares.
+            reconcilePartition(batch, partitionId, remainingLedCount >= 2 * ReplicaPlacer.LEADER_BLOCK_SIZE);
         }
     }
 
     /** Replaces a leader that is missing or failed, or else fences the partition for a recovery election. */
     void reconcilePartition(WriteBatch batch, PartitionId partitionId) {
+        reconcilePartition(batch, partitionId, /* keepsBlock= */ false);
+    }
+
+    private void reconcilePartition(WriteBatch batch, PartitionId partitionId, boolean keepsBlock) {
         PartitionState partition = batch.getPartition(partitionId);
         BrokerIncarnation leader = partition.leader();
         if (leader == null || !batch.getImage().isLive(leader)) {
             List<BrokerIncarnation> candidates = listCleanCandidates(batch.getImage(), partition);
             if (!candidates.isEmpty()) {
                 electLeader(
-                        batch, partitionId, selectLeader(batch, partition.replicas(), candidates), ElectionKind.CLEAN);
+                        batch,
+                        partitionId,
+                        selectLeader(
+                                batch,
+                                partition.replicas(),
+                                candidates,
+                                keepsBlock ? listBlockLeaders(batch, partitionId) : Set.of()),
+                        ElectionKind.CLEAN);
             } else if (leader != null) {
                 electLeader(batch, partitionId, null, ElectionKind.FENCE);
             }
@@ -88,19 +112,48 @@ final class LeaderElections {
             electLeader(
                     batch,
                     partitionId,
-                    selectLeader(batch, partition.getFinalReplicas(), candidates),
+                    selectLeader(batch, partition.getFinalReplicas(), candidates, listBlockLeaders(batch, partitionId)),
                     ElectionKind.PLANNED);
         }
         return !candidates.isEmpty();
     }
 
-    /** Selects among equally safe candidates: healthy and with disk space first, then the preferred one, then the least elected so far. */
+    /**
+     * Returns the leaders of the partitions in the same {@link ReplicaPlacer#LEADER_BLOCK_SIZE block} that prefer the same
+     * broker. With one successor, the block's consumers need one new connection and no more Fetch requests than before.
+     */
+    private static Set<Integer> listBlockLeaders(WriteBatch batch, PartitionId partitionId) {
+        int preferredId = batch.getPartition(partitionId).replicas().getFirst();
+        Set<Integer> leaderIds = new HashSet<>();
+        if (batch.getState().getPartitionIndex().getLoad(preferredId).preferredCount()
+                >= MIN_PREFERRED_COUNT_FOR_BLOCKS) {
+            int firstIndex = partitionId.index() - partitionId.index() % ReplicaPlacer.LEADER_BLOCK_SIZE;
+            for (int index = firstIndex; index < firstIndex + ReplicaPlacer.LEADER_BLOCK_SIZE; index++) {
+                PartitionState other = batch.getImage().findPartition(new PartitionId(partitionId.topicId(), index));
+                if (other != null && other.leader() != null && other.replicas().getFirst() == preferredId) {
+                    leaderIds.add(other.leader().brokerId());
+                }
+            }
+        }
+        return leaderIds;
+    }
+
     BrokerIncarnation selectLeader(WriteBatch batch, List<Integer> replicas, List<BrokerIncarnation> candidates) {
+        return selectLeader(batch, replicas, candidates, Set.of());
+    }
+
+    /**
+     * Selects among equally safe candidates: healthy and with disk space first, then the preferred one, then one of {@code
+     * blockLeaderIds}, then the least elected so far.
+     */
+    private BrokerIncarnation selectLeader(
+            WriteBatch batch, List<Integer> replicas, List<BrokerIncarnation> candidates, Set<Integer> blockLeaderIds) {
         Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(isSuspect::test)
                 .thenComparing(isDiskFull::test)
                 .thenComparing(brokerId -> batch.getBroker(brokerId).draining())
                 .thenComparing(brokerId -> batch.getBroker(brokerId).slow())
                 .thenComparing(brokerId -> !brokerId.equals(replicas.getFirst()))
+                .thenComparing(brokerId -> !blockLeaderIds.contains(brokerId))
                 .thenComparingInt(batch::getElectionCount)
                 .thenComparingInt(replicas::indexOf);
         return Collections.min(candidates, Comparator.comparing(BrokerIncarnation::brokerId, order));

@@ -40,6 +40,12 @@ final class MoveWindow {
         remainingCount = plannedCount;
     }
 
+    /** Limits the current round to one topic or a few small ones, for brokers that have little CPU time for it. */
+    void shrinkRound() {
+        plannedCount = Math.min(plannedCount, MIN_EXTENDED_COUNT / 2);
+        remainingCount = plannedCount;
+    }
+
     boolean hasRoom() {
         return remainingCount > 0;
     }

@@ -90,6 +90,19 @@ public final class RebalancePlanner {
         return changes;
     }
 
+    /**
+     * Like {@link #planReassignments}, for a cluster whose leaders {@link LoadBalancer} chooses. A plan that only evens out
+     * their counts would undo that, and is omitted.
+     */
+    public static Map<PartitionId, List<Integer>> planReplicaMoves(
+            Collection<BrokerState> brokers, Map<PartitionId, List<Integer>> replicasByPartition, int peerLimit) {
+        Map<PartitionId, List<Integer>> changes = planReassignments(brokers, replicasByPartition, peerLimit);
+        boolean onlyReorders = changes.entrySet().stream()
+                .allMatch(change -> Objects.requireNonNull(replicasByPartition.get(change.getKey()))
+                        .containsAll(change.getValue()));
+        return onlyReorders ? Map.of() : changes;
+    }
+
     private void balancePartitions() {
         balanceReplicas();
         balanceLeaders();

@@ -7,12 +7,13 @@ import io.epochlog.metadata.control.ControllerRequest;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Changes users and ACLs, which the requesting broker has validated. Every operation is idempotent. */
+/** Changes users, ACLs and quotas, which the requesting broker has validated. Every operation is idempotent. */
 final class SecurityOperations {
     /** Every node holds all users and ACLs on its heap. */
     static final int MAX_ACL_COUNT = 100_000;
 
     static final int MAX_USER_COUNT = 20_000;
+    static final int MAX_QUOTA_ENTITY_COUNT = 20_000;
 
     private SecurityOperations() {}
 
@@ -36,5 +37,16 @@ final class SecurityOperations {
         batch.changeImage(new MetadataRecord.PutUser(request.userName(), verifiers));
         RequestException.requireWithinLimit(
                 "userCount", batch.getImage().getSecurity().getUserNames().size(), MAX_USER_COUNT);
+    }
+
+    static void alterQuotas(WriteBatch batch, ControllerRequest.AlterQuotas request) {
+        TopicValidation.checkFeatureVersion2("a quota", batch.getImage().getFeatureVersion());
+        Map<String, String> values =
+                new TreeMap<>(batch.getImage().getSecurity().getQuotas().getOrDefault(request.entity(), Map.of()));
+        request.removedKeys().forEach(values::remove);
+        values.putAll(request.values());
+        batch.changeImage(new MetadataRecord.PutQuotas(request.entity(), values));
+        RequestException.requireWithinLimit(
+                "quotaEntityCount", batch.getImage().getSecurity().getQuotas().size(), MAX_QUOTA_ENTITY_COUNT);
     }
 }

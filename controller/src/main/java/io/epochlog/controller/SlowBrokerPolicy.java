@@ -33,6 +33,12 @@ final class SlowBrokerPolicy {
     private static final long MAX_HOLD_MS = 3_600_000;
     private static final int HOLD_GROWTH_FACTOR = 6;
 
+    /** The reports mark a slow broker in less than this, so one that has led for longer did not become slow by leading. */
+    private static final long MIN_HEALTHY_LEADERSHIP_MS = 10_000;
+
+    /** A mark leaves partitions without a spare replica, so a separate incident lengthens it less. */
+    private static final int SEPARATE_INCIDENT_GROWTH_FACTOR = 2;
+
     /** A broker that has not been marked for this long starts again with {@link #MIN_HOLD_MS}. */
     private static final long BACKOFF_RESET_MS = 600_000;
 
@@ -70,7 +76,19 @@ final class SlowBrokerPolicy {
             } else if (remainingMarkCount > 0 && votes.justifiesMark()) {
                 remainingMarkCount--;
                 markBroker(batch, broker, votes, nowMs);
+            } else {
+                recordLeadership(broker.identity(), nowMs);
             }
+        }
+    }
+
+    private void recordLeadership(BrokerIncarnation broker, long nowMs) {
+        Hold hold = holds.get(broker);
+        ReceivedReport received = reports.get(broker);
+        if (hold != null
+                && received != null
+                && !received.report().otherFollowers().isEmpty()) {
+            hold.leadingSinceMs = Math.min(hold.leadingSinceMs, nowMs);
         }
     }
 
@@ -91,7 +109,7 @@ final class SlowBrokerPolicy {
 
     private void markBroker(WriteBatch batch, BrokerState broker, Votes votes, long nowMs) {
         Hold previous = holds.get(broker.identity());
-        long holdMs = previous == null ? MIN_HOLD_MS : Math.min(MAX_HOLD_MS, previous.durationMs * HOLD_GROWTH_FACTOR);
+        long holdMs = previous == null ? MIN_HOLD_MS : previous.computeNextDurationMs(nowMs);
         holds.put(broker.identity(), new Hold(nowMs, holdMs));
         batch.changeImage(new MetadataRecord.PutBroker(broker.withSlow(true)));
         batch.addCommitCallback(() -> {
@@ -139,10 +157,20 @@ final class SlowBrokerPolicy {
         private final long durationMs;
         private long lastMarkedMs;
 
+        /** When the broker first reported followers after this mark. */
+        private long leadingSinceMs = Long.MAX_VALUE;
+
         Hold(long startMs, long durationMs) {
             this.startMs = startMs;
             this.durationMs = durationMs;
             lastMarkedMs = startMs;
+        }
+
+        long computeNextDurationMs(long nowMs) {
+            boolean separateIncident = leadingSinceMs <= nowMs - MIN_HEALTHY_LEADERSHIP_MS;
+            return Math.min(
+                    MAX_HOLD_MS,
+                    durationMs * (separateIncident ? SEPARATE_INCIDENT_GROWTH_FACTOR : HOLD_GROWTH_FACTOR));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.epochlog.controller;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
@@ -13,11 +14,13 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Creates, changes and deletes topics. Confined to the state thread. A resend of each request is harmless. */
 final class TopicOperations {
@@ -25,7 +28,6 @@ final class TopicOperations {
     private static final int MAX_PARTITIONS_PER_REQUEST = 10_000;
 
     private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
-    private static final int DEFAULT_PARTITION_COUNT = 1;
 
     private final Function<ControllerState, ReplicaPlacer> placerFactory;
     private final LeaderElections elections;
@@ -60,6 +62,12 @@ final class TopicOperations {
         RequestException.requireWithinLimit("topicCount", image.getTopics().size() + 1, limits.maxTopicCount());
         TopicConfig config =
                 TopicValidation.mergeSettings(request.name(), TopicConfig.DEFAULTS, request.settings(), List.of());
+        // The internal topic inherits nothing: retention would delete committed offsets.
+        ClusterSettings defaults =
+                request.name().equals(Topic.OFFSETS_TOPIC_NAME) ? ClusterSettings.DEFAULTS : image.getClusterSettings();
+        config = config.withDefaults(defaults);
+        TopicValidation.checkSettings(
+                request.name().equals(Topic.OFFSETS_TOPIC_NAME), config, image.getFeatureVersion());
         List<List<Integer>> manual = request.assignments();
         if (!manual.isEmpty() && (request.partitionCount() != -1 || request.replicationFactor() != -1)) {
             throw new RequestException(
@@ -68,12 +76,15 @@ final class TopicOperations {
         }
         int partitionCount = request.partitionCount() != -1
                 ? request.partitionCount()
-                : manual.isEmpty() ? DEFAULT_PARTITION_COUNT : manual.size();
+                : manual.isEmpty() ? defaults.getPartitionCount() : manual.size();
         int replicationFactor = request.replicationFactor() != -1
                 ? request.replicationFactor()
                 : manual.isEmpty()
-                        ? TopicValidation.MIN_REPLICATION_FACTOR
+                        ? defaults.getReplicationFactor()
                         : manual.getFirst().size();
+        if (replicationFactor > 0) {
+            replicationFactor = Math.max(replicationFactor, TopicValidation.MIN_REPLICATION_FACTOR);
+        }
         TopicValidation.checkReplicationFactor(replicationFactor, config);
         List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
         if (!request.validateOnly()) {
@@ -115,13 +126,41 @@ final class TopicOperations {
         Topic topic = RequestException.requireTopic(batch.getImage(), request.topicId());
         TopicConfig config =
                 TopicValidation.mergeSettings(topic.name(), topic.config(), request.settings(), request.resetKeys());
+        checkChange(batch, topic, config);
+        if (!request.validateOnly() && !config.equals(topic.config())) {
+            batch.changeImage(new MetadataRecord.PutTopic(topic.id(), topic.name(), config));
+        }
+    }
+
+    void alterClusterSettings(WriteBatch batch, ControllerRequest.AlterClusterSettings request) {
+        MetadataImage image = batch.getImage();
+        ClusterSettings settings = TopicValidation.parseSettings(
+                () -> image.getClusterSettings().mergeSettings(request.settings(), request.resetKeys()));
+        if (settings.equals(image.getClusterSettings())) {
+            return;
+        }
+        TopicValidation.checkFeatureVersion2("a cluster-wide default", image.getFeatureVersion());
+        for (Topic topic : image.getTopics()) {
+            if (!topic.isInternal()) {
+                checkChange(batch, topic, topic.config().withDefaults(settings));
+            }
+        }
+        batch.countInputs(image.getTopics().size());
+        if (!request.validateOnly()) {
+            batch.changeImage(new MetadataRecord.SetClusterSettings(settings));
+        }
+    }
+
+    private static void checkChange(WriteBatch batch, Topic topic, TopicConfig config) {
+        if (config.isCompacted()) {
+            GroupProtections.checkReleased(topic, List.of());
+        }
+        TopicValidation.checkSettings(
+                topic.isInternal(), config, batch.getImage().getFeatureVersion());
         if (config.getMinInSyncReplicas() > topic.config().getMinInSyncReplicas()) {
             topic.partitions()
                     .forEach(partition -> TopicValidation.checkReplicationFactor(
                             partition.getFinalReplicas().size(), config));
-        }
-        if (!request.validateOnly() && !config.equals(topic.config())) {
-            batch.changeImage(new MetadataRecord.PutTopic(topic.id(), topic.name(), config));
         }
     }
 
@@ -136,6 +175,7 @@ final class TopicOperations {
                     ControllerError.INVALID_REQUEST,
                     topic.name() + " holds the committed offsets and cannot be deleted");
         }
+        GroupProtections.checkReleased(topic, List.of());
         int highestEpoch = topic.partitions().stream()
                 .mapToInt(PartitionState::epoch)
                 .max()
@@ -155,6 +195,10 @@ final class TopicOperations {
                     "epoch=" + request.epoch() + " is not the partition's epoch=" + partition.epoch());
         }
         if (request.offset() > partition.minLogStartOffset()) {
+            GroupProtections.checkReleased(
+                    RequestException.requireTopic(
+                            batch.getImage(), request.partitionId().topicId()),
+                    request.releasingGroupIds());
             batch.putPartition(request.partitionId(), PartitionTransitions.deleteRecords(partition, request.offset()));
         }
     }
@@ -179,7 +223,8 @@ final class TopicOperations {
                     ControllerError.INVALID_REPLICA_ASSIGNMENT,
                     "the assignment lists " + manual.size() + " partitions; expected " + count);
         }
-        for (List<Integer> replicas : manual) {
+        List<List<Integer>> assignments = extendAssignments(batch, firstIndex, manual);
+        for (List<Integer> replicas : assignments) {
             TopicValidation.checkAssignment(batch.getState(), replicas);
             if (replicas.size() != replicationFactor
                     || LeaderElections.listLiveIncarnations(batch.getImage(), replicas)
@@ -191,7 +236,28 @@ final class TopicOperations {
                                 + " brokers, at least two of them live");
             }
         }
-        return checkReplicaCounts(batch, manual);
+        return checkReplicaCounts(batch, assignments);
+    }
+
+    /** Adds brokers to each assignment that has one or two replicas. */
+    private List<List<Integer>> extendAssignments(WriteBatch batch, int firstIndex, List<List<Integer>> manual) {
+        int minCount = TopicValidation.MIN_REPLICATION_FACTOR;
+        if (manual.stream().allMatch(replicas -> replicas.isEmpty() || replicas.size() >= minCount)) {
+            return manual;
+        }
+        Iterator<List<Integer>> placements = placerFactory
+                .apply(batch.getState())
+                .placePartitions(firstIndex, manual.size(), minCount)
+                .iterator();
+        List<List<Integer>> extended = new ArrayList<>();
+        for (List<Integer> replicas : manual) {
+            extended.add(Stream.concat(
+                            replicas.stream(),
+                            placements.next().stream().filter(brokerId -> !replicas.contains(brokerId)))
+                    .limit(Math.max(minCount, replicas.size()))
+                    .toList());
+        }
+        return extended;
     }
 
     /** R15: each replica takes heap on its broker. Returns {@code assignments}. */

@@ -6,11 +6,12 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicSetting;
 import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Checks of topic names, settings and assignments. Each throws {@link RequestException}. */
@@ -40,23 +41,55 @@ final class TopicValidation {
     /** Returns {@code config} without {@code resetKeys} and with {@code settings}, in canonical form. */
     static TopicConfig mergeSettings(
             String topicName, TopicConfig config, Map<String, String> settings, List<String> resetKeys) {
-        Map<String, String> overrides = new TreeMap<>(config.overrides());
-        try {
-            resetKeys.forEach(key -> overrides.remove(TopicSetting.getByKey(key).getKey()));
-            settings.forEach((key, value) -> {
-                TopicSetting setting = TopicSetting.getByKey(key);
-                overrides.put(setting.getKey(), setting.normalizeValue(value));
-            });
-        } catch (IllegalArgumentException e) {
-            throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
-        }
-        TopicConfig merged = config.withOverrides(overrides);
+        TopicConfig merged = parseSettings(() -> config.mergeSettings(settings, resetKeys));
         if (topicName.equals(Topic.OFFSETS_TOPIC_NAME)
                 && (merged.getRetentionMs() != -1 || merged.getRetentionBytes() != -1)) {
             throw new RequestException(
                     ControllerError.INVALID_CONFIG, "retention on " + topicName + " would delete committed offsets");
         }
         return merged;
+    }
+
+    static <T> T parseSettings(Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (IllegalArgumentException e) {
+            throw new RequestException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Checks what no single value shows. */
+    static void checkSettings(boolean internalTopic, TopicConfig config, int featureVersion) {
+        checkCompaction(internalTopic, config, featureVersion);
+        for (TopicSetting setting : TopicSetting.values()) {
+            if (setting.needsFeatureVersion2() && !config.getValue(setting).equals(setting.getDefaultValue())) {
+                checkFeatureVersion2(setting.getKey() + "=" + config.getValue(setting), featureVersion);
+            }
+        }
+    }
+
+    static void checkFeatureVersion2(String subject, int featureVersion) {
+        if (featureVersion < FeatureVersion.V2) {
+            throw new RequestException(
+                    ControllerError.INVALID_CONFIG,
+                    subject + " needs featureVersion=" + FeatureVersion.V2
+                            + "; run `epochlog cluster finalize-upgrade`");
+        }
+    }
+
+    private static void checkCompaction(boolean internalTopic, TopicConfig config, int featureVersion) {
+        String problem = null;
+        if (config.getMinCompactionLagMs() > config.getMaxCompactionLagMs()) {
+            problem = "min.compaction.lag.ms=" + config.getMinCompactionLagMs() + " exceeds max.compaction.lag.ms="
+                    + config.getMaxCompactionLagMs();
+        } else if (config.isCompacted() && internalTopic) {
+            problem = "cleanup.policy=compact is invalid for an internal topic, which its coordinator compacts";
+        } else if (config.isCompacted()) {
+            checkFeatureVersion2("cleanup.policy=compact", featureVersion);
+        }
+        if (problem != null) {
+            throw new RequestException(ControllerError.INVALID_CONFIG, problem);
+        }
     }
 
     static void checkReplicationFactor(int replicationFactor, TopicConfig config) {

@@ -79,6 +79,24 @@ class BrokerQuorumTest {
         assertThat(listMemberIds()).containsExactly(3);
     }
 
+    /** Otherwise brokers 1, 4 and 5, whose copies name no members, could recover without the change. */
+    @Test
+    void noChangeIsAcknowledgedUntilAMajorityOfAllBrokersKnowsTheFirstMembers() {
+        cluster = new TestCluster(1, 5, ControllerSettings.DEFAULTS.withInitialFeatureVersion(FeatureVersion.V1));
+        cluster.runForMs(500);
+        List.of(2, 3, 4, 5).forEach(id -> cluster.simulation.getNode(id).stallLoops("metadata", 60_000));
+        cluster.sendRequest(new ControllerRequest.FinalizeUpgrade());
+        cluster.killBrokers(2, 3, 4, 5);
+        cluster.simulation.getNode(1).stallLoops("metadata", 600_000);
+        cluster.startBrokers(2, 3);
+        cluster.runForMs(1_000);
+        assertThat(cluster.getImage().getHistory().quorum().memberIds()).containsExactly(1, 2, 3);
+
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.TIMED_OUT);
+        cluster.startBrokers(4);
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
+    }
+
     @Test
     void controllerFailoverNeedsNoMajorityOfBrokers() {
         cluster.killBrokers(1, 2);

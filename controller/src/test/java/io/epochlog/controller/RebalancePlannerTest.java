@@ -23,6 +23,20 @@ class RebalancePlannerTest {
     private final WriteBatch batch = new WriteBatch(new ControllerState());
     private final Map<PartitionId, List<Integer>> assignments = new TreeMap<>();
 
+    @Test
+    void keepsLeadersThatLoadHasChosenUntilReplicasMustMove() {
+        addBrokers(0, 3, 1);
+        createPartitions(24);
+        assignments.replaceAll((_, _) -> List.of(0, 1, 2));
+        assertThat(planReassignments()).isNotEmpty();
+        assertThat(RebalancePlanner.planReplicaMoves(batch.getImage().getBrokers(), assignments, PEER_LIMIT))
+                .isEmpty();
+
+        addBrokers(3, 1, 1);
+        assertThat(RebalancePlanner.planReplicaMoves(batch.getImage().getBrokers(), assignments, PEER_LIMIT))
+                .isEqualTo(planReassignments());
+    }
+
     @ParameterizedTest
     @CsvSource({
         // brokers, added brokers, racks, partitions, highest peer count
@@ -71,8 +85,8 @@ class RebalancePlannerTest {
         "3, 1, 1, 1332, 98",
         "3, 3, 3, 96, 98",
         "9, 3, 3, 900, 98",
-        "30, 6, 3, 6000, 90",
-        "90, 3, 3, 9720, 85"
+        "30, 6, 3, 6000, 93",
+        "90, 3, 3, 9720, 86"
     })
     void keepsOneLeaderForConsecutivePartitions(
             int brokerCount, int addedCount, int rackCount, int partitionCount, long minPercent) {
@@ -80,8 +94,13 @@ class RebalancePlannerTest {
         createPartitions(partitionCount);
         addBrokers(brokerCount, addedCount, rackCount);
 
+        Map<PartitionId, List<Integer>> withoutPeerLimit = new TreeMap<>(assignments);
+        withoutPeerLimit.putAll(RebalancePlanner.planReassignments(
+                batch.getImage().getBrokers(), assignments, brokerCount + addedCount));
         assignments.putAll(planReassignments());
 
+        assertThat(ReplicaPlacerTest.countLeaderBlocks(List.copyOf(withoutPeerLimit.values())))
+                .isGreaterThanOrEqualTo(partitionCount / 4 * 98L / 100);
         assertThat(ReplicaPlacerTest.countLeaderBlocks(List.copyOf(assignments.values())))
                 .isGreaterThanOrEqualTo(partitionCount / 4 * minPercent / 100);
     }

@@ -28,7 +28,7 @@ final class TestCluster {
 
     /** Leadership stays where an election put it. */
     static final ControllerSettings WITHOUT_BALANCING =
-            ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 0, 0));
+            ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 0, 0, 0, 0));
 
     final Simulation simulation;
     final Map<Integer, Endpoint> voters = new TreeMap<>();

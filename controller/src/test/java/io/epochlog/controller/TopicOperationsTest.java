@@ -2,11 +2,13 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,14 +25,17 @@ class TopicOperationsTest {
         assertRefused(createRequest("t", 0, 3, Map.of()), ControllerError.INVALID_PARTITIONS, "partitionCount=0");
         assertRefused(createRequest("t", Integer.MAX_VALUE, 3, Map.of()), ControllerError.INVALID_PARTITIONS, "10000");
         assertRefused(
-                createRequest("t", 1, 2, Map.of()), ControllerError.INVALID_REPLICATION_FACTOR, "replicationFactor=2");
+                createRequest("t", 1, 0, Map.of()), ControllerError.INVALID_REPLICATION_FACTOR, "replicationFactor=0");
         assertRefused(
                 createRequest("t", 1, 4, Map.of()), ControllerError.INVALID_REPLICATION_FACTOR, "3 are available");
-        assertSettingRefused("min.insync.replicas", "1", "from 2");
+        assertSettingRefused("min.insync.replicas", "0", "from 1");
+        assertSettingRefused("unclean.leader.election.enable", "true", "can lose acknowledged records");
         assertSettingRefused("min.insync.replicas", "4", "exceeds replicationFactor=3");
         assertSettingRefused("retention.sm", "1", "did you mean retention.ms?");
         assertSettingRefused("retention.ms", "soon", "retention.ms='soon'");
-        assertSettingRefused("cleanup.policy", "compact", "compaction is not supported");
+        assertSettingRefused("cleanup.policy", "compact,", "expected delete or compact or compact,delete");
+        assertSettingRefused("min.cleanable.dirty.ratio", "1.5", "a number from 0 to 1");
+        assertSettingRefused("min.cleanable.dirty.ratio", "NaN", "a number from 0 to 1");
         for (List<Integer> replicas : List.of(List.of(1, 2, 2), List.of(1, 2, 9))) {
             assertRefused(
                     new ControllerRequest.CreateTopic(
@@ -118,6 +123,28 @@ class TopicOperationsTest {
                 new ControllerRequest.AlterTopicSettings(topicId, Map.of("retention.ms", "5"), List.of(), false),
                 ControllerError.INVALID_CONFIG,
                 "committed offsets");
+    }
+
+    /** With a record for each topic, the log entry of a large cluster would exceed its limit and end the controller. */
+    @Test
+    void changesDefaultsOfAllTopicsWithoutARecordForEach() {
+        List<UUID> topicIds = List.of(
+                cluster.createTopic("a", 1),
+                cluster.createTopic("b", 1),
+                cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1));
+        cluster.runForMs(1_000);
+        List<MetadataRecord> records = new ArrayList<>();
+        cluster.getBroker(1).client.addMetadataListener(update -> records.addAll(update.records()));
+
+        cluster.sendRequest(
+                new ControllerRequest.AlterClusterSettings(Map.of("log.retention.ms", "5"), List.of(), false));
+
+        assertThat(topicIds)
+                .map(topicId -> cluster.getImage().findTopic(topicId).config().getRetentionMs())
+                .containsExactly(5L, 5L, -1L);
+        assertThat(records)
+                .hasAtLeastOneElementOfType(MetadataRecord.SetClusterSettings.class)
+                .doesNotHaveAnyElementsOfTypes(MetadataRecord.PutTopic.class);
     }
 
     private ControllerRequest.CreateTopic createRequest(

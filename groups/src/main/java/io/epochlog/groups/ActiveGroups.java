@@ -112,6 +112,7 @@ final class ActiveGroups {
         if (!runOrReset(machine, machine.getRegexes()::updateResolutions)) {
             return true;
         }
+        machine.logMembership();
         if (machine.isIdle()) {
             stopMachine(machine);
             return true;

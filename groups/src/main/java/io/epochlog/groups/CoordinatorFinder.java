@@ -8,6 +8,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.RequestContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,19 +44,19 @@ final class CoordinatorFinder {
         this.controller = controller;
     }
 
-    void findCoordinators(short version, FindCoordinatorRequestData request, Consumer<ApiMessage> callback) {
+    void findCoordinators(RequestContext context, FindCoordinatorRequestData request, Consumer<ApiMessage> callback) {
         // Authorization removes denied keys, and a request without any must not create the topic.
-        boolean hasKey = version < FindCoordinatorRequest.MIN_BATCHED_VERSION
+        boolean hasKey = context.apiVersion() < FindCoordinatorRequest.MIN_BATCHED_VERSION
                 || !request.coordinatorKeys().isEmpty();
         if (hasKey
-                && isGroupKey(request.keyType())
+                && isServedKey(request.keyType())
                 && controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME) == null) {
-            creationWaiters.add(() -> callback.accept(createResponse(version, request)));
+            creationWaiters.add(() -> callback.accept(createResponse(context, request)));
             if (creationWaiters.size() == 1) {
                 createOffsetsTopic();
             }
         } else {
-            callback.accept(createResponse(version, request));
+            callback.accept(createResponse(context, request));
         }
     }
 
@@ -75,14 +77,15 @@ final class CoordinatorFinder {
         });
     }
 
-    private FindCoordinatorResponseData createResponse(short version, FindCoordinatorRequestData request) {
-        if (version >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+    private FindCoordinatorResponseData createResponse(RequestContext context, FindCoordinatorRequestData request) {
+        if (context.apiVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
             return new FindCoordinatorResponseData()
                     .setCoordinators(request.coordinatorKeys().stream()
-                            .map(key -> findCoordinator(request.keyType(), key).setKey(key))
+                            .map(key -> findCoordinator(context.listenerName(), request.keyType(), key)
+                                    .setKey(key))
                             .toList());
         }
-        Coordinator coordinator = findCoordinator(request.keyType(), request.key());
+        Coordinator coordinator = findCoordinator(context.listenerName(), request.keyType(), request.key());
         return new FindCoordinatorResponseData()
                 .setErrorCode(coordinator.errorCode())
                 .setErrorMessage(coordinator.errorMessage())
@@ -91,16 +94,16 @@ final class CoordinatorFinder {
                 .setPort(coordinator.port());
     }
 
-    private Coordinator findCoordinator(byte keyType, String key) {
-        if (keyType == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
+    private Coordinator findCoordinator(String listenerName, byte keyType, String key) {
+        if (keyType == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id() && !isServedKey(keyType)) {
             return createFailure(
                     Errors.UNSUPPORTED_VERSION,
-                    "epochlog does not support transactions. Remove transactional.id and set enable.idempotence=true.");
+                    "A transactional.id needs feature version 2. Run 'epochlog cluster finalize-upgrade'.");
         }
-        if (!isGroupKey(keyType)) {
+        if (!isServedKey(keyType)) {
             return createFailure(
                     Errors.UNSUPPORTED_VERSION,
-                    "epochlog supports consumer groups only, not share groups or other coordinators: keyType="
+                    "epochlog supports consumer groups and transactions, not share groups or other coordinators: keyType="
                             + keyType);
         }
         MetadataImage image = controller.getImage();
@@ -119,7 +122,12 @@ final class CoordinatorFinder {
         }
         Endpoint endpoint = Objects.requireNonNull(image.findBroker(leader.brokerId()))
                 .profile()
-                .kafkaEndpoint();
+                .findKafkaEndpoint(listenerName);
+        if (endpoint == null) {
+            return createFailure(
+                    Errors.COORDINATOR_NOT_AVAILABLE,
+                    "Broker " + leader.brokerId() + " has no listener " + listenerName + ".");
+        }
         return new Coordinator()
                 .setNodeId(leader.brokerId())
                 .setHost(endpoint.host())
@@ -127,8 +135,10 @@ final class CoordinatorFinder {
                 .setErrorMessage(null);
     }
 
-    private static boolean isGroupKey(byte keyType) {
-        return keyType == FindCoordinatorRequest.CoordinatorType.GROUP.id();
+    private boolean isServedKey(byte keyType) {
+        return keyType == FindCoordinatorRequest.CoordinatorType.GROUP.id()
+                || (keyType == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()
+                        && controller.getImage().getFeatureVersion() >= FeatureVersion.V2);
     }
 
     private static Coordinator createFailure(Errors error, String message) {

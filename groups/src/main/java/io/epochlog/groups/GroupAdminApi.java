@@ -119,6 +119,9 @@ final class GroupAdminApi {
     }
 
     private static DeletableGroupResult deleteGroup(Shard shard, RequestContext context, String groupId) {
+        shard.getOffsets()
+                .listTopics(groupId)
+                .forEach(topic -> shard.getReleasedOffsets().checkRemoval(groupId, topic.getTopicName()));
         DeletableGroupResult result = shard.callGroup(
                 groupId,
                 machine -> machine.applyResult(machine.getStateMachine().deleteGroups(context, List.of(groupId)))
@@ -130,8 +133,9 @@ final class GroupAdminApi {
                 List<Integer> indexes = topic.listOffsets().stream()
                         .map(CommittedOffset::partitionIndex)
                         .toList();
-                shard.getWriter().addOffsetChange(OffsetChange.createRemoval(groupId, topic.getTopicName(), indexes));
+                shard.changeOffsets(OffsetChange.createRemoval(groupId, topic.getTopicName(), indexes));
             }
+            shard.getTransactions().getPendingOffsets().removeGroup(groupId);
             shard.getOffsets().removeGroupIfEmpty(groupId);
         }
         return result;

@@ -2,6 +2,8 @@ package io.epochlog.groups;
 
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.retention.RetentionReply;
+import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.runtime.NodeRuntime;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -31,10 +33,26 @@ public final class GroupCoordinator implements GroupService {
     private final OffsetCommitApi offsetCommits;
     private final OffsetFetchApi offsetFetches;
     private final GroupAdminApi admin;
+    private final TransactionApi transactions;
 
     public GroupCoordinator(
             NodeRuntime runtime, GroupSettings settings, ControllerChannel controller, LocalReplicas replicas) {
-        ShardRouter router = new ShardRouter(runtime, settings, controller);
+        TransactionChannel channel = replicas.getTransactionParticipants().getChannel();
+        ShardRouter router = new ShardRouter(
+                runtime,
+                settings,
+                controller,
+                new MarkerSender(runtime.loop(), controller, channel),
+                replicas.getRetentionChannel());
+        replicas.getRetentionChannel()
+                .setReleaseHandler((request, callback) -> router.submitRequest(
+                        request.groupId(),
+                        new PendingRequest<RetentionReply>(
+                                (shard, reply) -> reply.complete(
+                                        shard.getReleasedOffsets().raiseOffsets(request)),
+                                _ -> RetentionReply.FAILURE,
+                                callback)));
+        transactions = new TransactionApi(controller, router, channel);
         finder = new CoordinatorFinder(runtime, settings, controller);
         classicGroups = new ClassicGroupApi(settings, router);
         consumerGroups = new ConsumerGroupApi(runtime.random(), router);
@@ -43,6 +61,11 @@ public final class GroupCoordinator implements GroupService {
         admin = new GroupAdminApi(router);
         controller.addMetadataListener(router::handleMetadata);
         replicas.addLeadershipListener(router::handleLeadership);
+    }
+
+    /** Returns the transaction coordinator, which keeps its state in the same offsets partitions. */
+    public TransactionService getTransactionService() {
+        return transactions;
     }
 
     @Override
@@ -55,7 +78,7 @@ public final class GroupCoordinator implements GroupService {
             case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, callback);
             case OffsetFetchRequestData data -> offsetFetches.fetchOffsets(context.apiVersion(), data, callback);
             case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, callback);
-            case FindCoordinatorRequestData data -> finder.findCoordinators(context.apiVersion(), data, callback);
+            case FindCoordinatorRequestData data -> finder.findCoordinators(context, data, callback);
             case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, callback);
             case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
             case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);

@@ -35,7 +35,9 @@ final class GroupMachine {
     private final RegexSubscriptions regexes;
     private final HeartbeatIntervals heartbeatIntervals;
     private final ClassicMembership classicMembership;
+    private final MembershipLog membershipLog;
     private long heapBytes;
+    private boolean handlingTimeout;
 
     /** {@code taskRunner} runs the work that no request starts. */
     GroupMachine(String groupId, GroupThread thread, Shard shard, BiConsumer<GroupMachine, Runnable> taskRunner) {
@@ -43,11 +45,15 @@ final class GroupMachine {
         this.thread = thread;
         this.shard = shard;
         classicMembership = new ClassicMembership(shard);
+        membershipLog = new MembershipLog(groupId);
         scheduler = new ShardScheduler(
                 thread.getLoop(),
                 timeout -> taskRunner.accept(this, () -> {
+                    handlingTimeout = true;
                     applyResult(timeout.generateRecords());
                     recordDepartures();
+                    logMembership();
+                    handlingTimeout = false;
                 }));
         stateMachine = thread.getFactory().createShard(scheduler);
         manager = KafkaInternals.getGroupManager(stateMachine);
@@ -74,6 +80,7 @@ final class GroupMachine {
         if (isIdle()) {
             return;
         }
+        membershipLog.addLoadedMembers(findGroup());
         manager.onLoaded();
         if (findGroup() instanceof ConsumerGroup group) {
             // KAFKA-21303: Kafka starts the KIP-848 session timeout for classic members too.
@@ -107,6 +114,7 @@ final class GroupMachine {
                     ClassicMembership.markPendingRebalance(findGroup(), record);
                     heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
                     regexes.observeRecord(record);
+                    membershipLog.observeRecord(record, handlingTimeout);
                 }
                 shard.getWriter().addRecords(result.records());
             } catch (ApiException exception) {
@@ -137,6 +145,10 @@ final class GroupMachine {
         if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recordDepartures(group);
         }
+    }
+
+    void logMembership() {
+        membershipLog.observeGroup(findGroup(), handlingTimeout);
     }
 
     /** Throws GROUP_MAX_SIZE_REACHED unless the group may exist and its members may take {@code addedBytes} more. */

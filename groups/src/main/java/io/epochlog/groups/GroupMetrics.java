@@ -1,9 +1,11 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.transaction.TransactionMetrics;
 import io.epochlog.runtime.Metrics;
 
 /** The metrics of the group coordinator. Thread-safe. */
 record GroupMetrics(
+        TransactionMetrics transactions,
         Metrics.Counter loads,
         Metrics.Counter unloads,
         Metrics.Counter compactions,
@@ -14,6 +16,7 @@ record GroupMetrics(
         Metrics.Histogram loadDuration) {
     static GroupMetrics createIn(Metrics metrics) {
         return new GroupMetrics(
+                TransactionMetrics.createIn(metrics),
                 metrics.createCounter("group_loads_total", "Offsets partitions loaded by this coordinator."),
                 metrics.createCounter(
                         "group_unloads_total", "Loaded offsets partitions dropped after a failure or a leader change."),

@@ -1,14 +1,20 @@
 package io.epochlog.groups;
 
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.retention.RetentionRequest;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
+import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +33,7 @@ final class GroupThread {
     private final GroupSettings settings;
     private final GroupMetrics metrics;
     private final ControllerChannel controller;
+    private final MarkerSender markerSender;
     private final Mailbox inbox;
     private final Mailbox outbox;
     private MetadataImage postedImage = MetadataImage.EMPTY;
@@ -38,16 +45,30 @@ final class GroupThread {
     private @Nullable KafkaShardFactory factory;
     private @Nullable TopicCatalog topics;
 
-    GroupThread(NodeRuntime runtime, GroupSettings settings, GroupMetrics metrics, ControllerChannel controller) {
+    GroupThread(
+            NodeRuntime runtime,
+            GroupSettings settings,
+            GroupMetrics metrics,
+            ControllerChannel controller,
+            MarkerSender markerSender,
+            RetentionChannel retentionChannel) {
+        this.markerSender = markerSender;
         this.loop = runtime.threads().startLoop("groups");
         this.settings = settings;
         this.metrics = metrics;
         this.controller = controller;
-        this.inbox = new Mailbox(runtime.loop(), loop, settings.handOffIntervalMs());
-        this.outbox = new Mailbox(loop, runtime.loop(), settings.handOffIntervalMs());
+        this.inbox = new Mailbox(runtime.loop(), loop, runtime.batchingDelay(), settings.handOffIntervalMs());
+        this.outbox = new Mailbox(loop, runtime.loop(), runtime.batchingDelay(), settings.handOffIntervalMs());
         this.memberMemory = new MemberMemory(settings.maxMemberBytes());
         this.regexMatcher = new RegexMatcher(loop);
         loop.execute(this::loadKafkaClasses);
+        startMonitor(
+                runtime.metrics(), PositionMonitor.Check.EXPIRED, retentionChannel, RetentionRequest.Bound.LOG_START);
+        startMonitor(
+                runtime.metrics(),
+                PositionMonitor.Check.OVERDUE,
+                retentionChannel,
+                RetentionRequest.Bound.HIGH_WATERMARK);
         runtime.metrics()
                 .registerGaugeFamily(new GaugeFamily(
                         "group_committed_offset",
@@ -102,6 +123,10 @@ final class GroupThread {
         return loop;
     }
 
+    MarkerSender getMarkerSender() {
+        return markerSender;
+    }
+
     GroupSettings getSettings() {
         return settings;
     }
@@ -142,6 +167,13 @@ final class GroupThread {
 
     void removeShard(Shard shard) {
         shards.remove(shard);
+    }
+
+    private void startMonitor(
+            Metrics registry, PositionMonitor.Check check, RetentionChannel channel, RetentionRequest.Bound bound) {
+        Consumer<Consumer<Map<PartitionId, Long>>> source = callback -> postToStateThread(
+                () -> channel.collectBounds(bound, offsets -> postTask(() -> callback.accept(offsets))));
+        loop.execute(new PositionMonitor(loop, registry, check, shards, source)::requestBounds);
     }
 
     /** Initializes the library off the state thread, and ahead of a follower's first failover. */

@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.PacedTask;
 import java.util.ArrayList;
@@ -13,9 +14,13 @@ final class Mailbox implements Executor {
     private final PacedTask sendTask;
     private List<Runnable> tasks = new ArrayList<>();
 
-    Mailbox(EventLoop sender, EventLoop receiver, int intervalMs) {
+    /** The interval follows that of commits up to {@code maxIntervalMs}, so a quiet broker adds no wait. */
+    Mailbox(EventLoop sender, EventLoop receiver, BatchingDelay delay, int maxIntervalMs) {
         this.receiver = receiver;
-        this.sendTask = new PacedTask(sender, TimeUnit.MILLISECONDS.toNanos(intervalMs), this::sendTasks);
+        this.sendTask = new PacedTask(
+                sender,
+                () -> Math.min(delay.getCommitIntervalNanos(), TimeUnit.MILLISECONDS.toNanos(maxIntervalMs)),
+                this::sendTasks);
     }
 
     @Override

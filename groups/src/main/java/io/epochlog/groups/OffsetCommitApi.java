@@ -102,16 +102,23 @@ final class OffsetCommitApi {
         request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
         CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result = shard.callGroup(
                 request.groupId(), machine -> machine.getStateMachine().commitOffset(context, request));
-        List<OffsetChange> commits = new ArrayList<>();
-        result.records().forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
-        shard.getOffsetMemory().checkGroupCreation(request.groupId(), Errors.INVALID_COMMIT_OFFSET_SIZE);
-        shard.getOffsetMemory().checkCommits(commits);
-        commits.forEach(shard.getWriter()::addOffsetChange);
+        convertWithinLimits(shard, request.groupId(), result.records()).forEach(shard::changeOffsets);
         return result.response();
+    }
+
+    /** Converts Kafka's offset records, and throws if they exceed a memory limit or are below a released offset. */
+    static List<OffsetChange> convertWithinLimits(Shard shard, String groupId, List<CoordinatorRecord> records) {
+        List<OffsetChange> commits = new ArrayList<>();
+        records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
+        shard.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
+        shard.getOffsetMemory().checkCommits(commits);
+        commits.forEach(shard.getReleasedOffsets()::checkCommit);
+        return commits;
     }
 
     private static OffsetDeleteResponseData runDelete(
             Shard shard, RequestContext context, OffsetDeleteRequestData request) {
+        request.topics().forEach(topic -> shard.getReleasedOffsets().checkRemoval(request.groupId(), topic.name()));
         OffsetDeleteResponseData response = shard.callGroup(
                 request.groupId(),
                 machine -> machine.getStateMachine()
@@ -127,16 +134,17 @@ final class OffsetCommitApi {
                     removedIndexes.add(partition.partitionIndex());
                 }
             }
+            OffsetChange removal = OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes);
             if (shard.getOffsets().findTopic(request.groupId(), responseTopic.name()) != null) {
-                shard.getWriter()
-                        .addOffsetChange(
-                                OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
+                shard.changeOffsets(removal);
+            } else {
+                shard.getTransactions().getPendingOffsets().removeSuperseded(removal);
             }
         }
         return response;
     }
 
-    private static boolean hasPartition(@Nullable TopicMetadata topic, int partitionIndex) {
+    static boolean hasPartition(@Nullable TopicMetadata topic, int partitionIndex) {
         return topic != null && partitionIndex >= 0 && partitionIndex < topic.partitionCount();
     }
 }

@@ -46,7 +46,7 @@ final class OffsetFetchApi {
         ResponseBudget budget = new ResponseBudget(OffsetFetchRequest.BATCH_MIN_VERSION);
         Runnable fetch = () -> Responses.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>gatherResponses(
                 groups,
-                (group, onResponse) -> fetchGroup(version, group, budget, onResponse),
+                (group, onResponse) -> fetchGroup(version, group, request.requireStable(), budget, onResponse),
                 responses -> callback.accept(new OffsetFetchResponse.Builder(responses)
                         .build(version)
                         .data()));
@@ -76,10 +76,12 @@ final class OffsetFetchApi {
     private void fetchGroup(
             short version,
             OffsetFetchRequestGroup group,
+            boolean requireStable,
             ResponseBudget budget,
             Consumer<OffsetFetchResponseGroup> callback) {
         PendingRequest<OffsetFetchResponseGroup> pending = new PendingRequest<>(
-                (shard, reply) -> reply.complete(budget.readWithinBudget(() -> readOffsets(shard, version, group))),
+                (shard, reply) -> reply.complete(
+                        budget.readWithinBudget(() -> readOffsets(shard, version, group, requireStable))),
                 error -> OffsetFetchResponse.groupError(group, error.error(), version),
                 callback);
         router.submitRequest(group.groupId(), pending.requireConfirmation());
@@ -98,7 +100,8 @@ final class OffsetFetchApi {
                                         .toList());
     }
 
-    private static OffsetFetchResponseGroup readOffsets(Shard shard, short version, OffsetFetchRequestGroup request) {
+    private static OffsetFetchResponseGroup readOffsets(
+            Shard shard, short version, OffsetFetchRequestGroup request, boolean requireStable) {
         shard.updateGroup(request.groupId(), machine -> {
             Group group = machine.findGroup();
             if (group != null) {
@@ -124,7 +127,22 @@ final class OffsetFetchApi {
                     .forEach(topic -> response.topics()
                             .add(readTopic(shard, version, request.groupId(), topic, answeredIndexes)));
         }
+        if (requireStable) {
+            response.topics().forEach(topic -> withholdUnstableOffsets(shard, request.groupId(), topic));
+        }
         return response;
+    }
+
+    /** A consumer that resumed at an offset which a transaction is about to replace would process records twice. */
+    private static void withholdUnstableOffsets(Shard shard, String groupId, OffsetFetchResponseTopics topic) {
+        topic.setPartitions(topic.partitions().stream()
+                .map(partition -> shard.getTransactions()
+                                .getPendingOffsets()
+                                .isPending(groupId, topic.name(), partition.partitionIndex())
+                        ? describeAbsentOffset(partition.partitionIndex())
+                                .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code())
+                        : partition)
+                .toList());
     }
 
     /**

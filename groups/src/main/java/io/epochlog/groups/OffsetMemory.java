@@ -18,6 +18,9 @@ final class OffsetMemory {
 
     private static final int NEW_GROUP_PERCENT = 75;
     private static final int NEW_PARTITION_PERCENT = 90;
+
+    /** Transactional IDs stay until they need to be removed, so they must not be able to displace groups. */
+    private static final int REGISTRATION_PERCENT = 30;
     /** The records of a group without members, with the longest ID and protocol type. */
     private static final int GROUP_RECORD_BYTES = 2_500;
 
@@ -25,10 +28,13 @@ final class OffsetMemory {
     private final int partitionIndex;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
+    private final ShardTables tables;
     private long shareBytes;
     private long shareImageIndex = -1;
 
-    OffsetMemory(GroupThread thread, int partitionIndex, LiveRecords liveRecords, OffsetStore offsets) {
+    OffsetMemory(
+            GroupThread thread, int partitionIndex, LiveRecords liveRecords, OffsetStore offsets, ShardTables tables) {
+        this.tables = tables;
         this.thread = thread;
         this.partitionIndex = partitionIndex;
         this.liveRecords = liveRecords;
@@ -63,6 +69,16 @@ final class OffsetMemory {
         }
     }
 
+    void checkPendingOffsets(long addedBytes) {
+        checkUsage(addedBytes, 100, Errors.INVALID_COMMIT_OFFSET_SIZE, "offsets in transactions");
+    }
+
+    long getMaxRegistrationBytes() {
+        return Math.min(
+                getShareBytes() * REGISTRATION_PERCENT / 100,
+                getShareBytes() - getUsedBytes() + tables.registrations().getHeapBytes());
+    }
+
     long getUsedPercent() {
         return 100 * getUsedBytes() / getShareBytes();
     }
@@ -83,6 +99,7 @@ final class OffsetMemory {
 
     private long getUsedBytes() {
         return offsets.getHeapBytes()
+                + tables.getHeapBytes()
                 + (long) GROUP_RECORD_BYTES * liveRecords.getGroupIds().size();
     }
 

@@ -1,6 +1,7 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.Metrics;
 import java.io.ByteArrayOutputStream;
@@ -73,6 +74,7 @@ final class OffsetsLogFormat {
     static final class Decoder {
         private final ObjIntConsumer<CoordinatorRecord> recordSink;
         private final Consumer<OffsetChange> offsetSink;
+        private final List<RecordTable<?, ?>> tables;
         private final Metrics.Counter incompleteWrites;
         private @Nullable ByteArrayOutputStream payload;
 
@@ -80,7 +82,9 @@ final class OffsetsLogFormat {
         Decoder(
                 ObjIntConsumer<CoordinatorRecord> recordSink,
                 Consumer<OffsetChange> offsetSink,
+                List<RecordTable<?, ?>> tables,
                 Metrics.Counter incompleteWrites) {
+            this.tables = tables;
             this.recordSink = recordSink;
             this.offsetSink = offsetSink;
             this.incompleteWrites = incompleteWrites;
@@ -131,6 +135,9 @@ final class OffsetsLogFormat {
                 ByteBuffer value = readField(bytes);
                 if (OffsetRecords.isChangeKey(Objects.requireNonNull(key))) {
                     changes.add(OffsetRecords.decodeChange(key, Objects.requireNonNull(value)));
+                    continue;
+                }
+                if (tables.stream().anyMatch(table -> table.loadRecord(key, value))) {
                     continue;
                 }
                 CoordinatorRecord record = SERDE.deserialize(key, value);

@@ -28,6 +28,7 @@ final class OffsetsLogWriter {
     private final ShardLog log;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
+    private final ShardTables tables;
     private final GroupThread thread;
     private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
     private final PacedTask writeTask;
@@ -37,19 +38,18 @@ final class OffsetsLogWriter {
     private @Nullable Compaction compaction;
     private long logSizeBytes;
     private long compactedSizeBytes;
+    private boolean writeRequested;
     private boolean closed;
 
     private static final class Compaction {
-        private final Iterator<LiveRecords.Entry> remainingEntries;
+        private final Iterator<Runnable> remainingEntries;
         private final OffsetStore.Cursor remainingOffsets;
         private final long obsoleteSizeBytes;
         private long startOffset = Long.MAX_VALUE;
         private long copiedBytes;
 
         private Compaction(
-                Iterator<LiveRecords.Entry> remainingEntries,
-                OffsetStore.Cursor remainingOffsets,
-                long obsoleteSizeBytes) {
+                Iterator<Runnable> remainingEntries, OffsetStore.Cursor remainingOffsets, long obsoleteSizeBytes) {
             this.remainingOffsets = remainingOffsets;
             this.remainingEntries = remainingEntries;
             this.obsoleteSizeBytes = obsoleteSizeBytes;
@@ -57,7 +57,13 @@ final class OffsetsLogWriter {
     }
 
     OffsetsLogWriter(
-            GroupThread thread, ShardLog log, LiveRecords liveRecords, OffsetStore offsets, long logSizeBytes) {
+            GroupThread thread,
+            ShardLog log,
+            LiveRecords liveRecords,
+            OffsetStore offsets,
+            ShardTables tables,
+            long logSizeBytes) {
+        this.tables = tables;
         this.thread = thread;
         this.offsets = offsets;
         this.loop = thread.getLoop();
@@ -67,6 +73,13 @@ final class OffsetsLogWriter {
         this.liveRecords = liveRecords;
         this.logSizeBytes = logSizeBytes;
         this.writeTask = new PacedTask(loop, 0, this::startWrite);
+        tables.listTables().forEach(table -> table.setChangeListener(this::requestWrite));
+    }
+
+    /** Starts a write even if it has no records. */
+    void requestWrite() {
+        writeRequested = true;
+        writeTask.requestRun();
     }
 
     /**
@@ -116,7 +129,7 @@ final class OffsetsLogWriter {
     }
 
     private boolean hasUnwrittenRecords() {
-        return nextPayload.size() > 0 || !modifiedEntries.isEmpty();
+        return writeRequested || nextPayload.size() > 0 || !modifiedEntries.isEmpty();
     }
 
     private void encodeOffsets(OffsetChange change) {
@@ -124,6 +137,17 @@ final class OffsetsLogWriter {
             OffsetRecords.encodeChange(
                     change, thread.getTopics().getFeatureVersion(), loop.getWallClockMs(), nextPayload);
         }
+    }
+
+    private void encodeFields(byte[] key, byte @Nullable [] value) {
+        OffsetsLogFormat.encodeFields(key, value, nextPayload);
+    }
+
+    private List<Runnable> listCopyTasks() {
+        List<Runnable> tasks = new ArrayList<>();
+        liveRecords.listEntries().forEach(entry -> tasks.add(() -> encodeIfLive(entry)));
+        tables.listTables().forEach(table -> tasks.addAll(table.listCopyTasks(this::encodeFields)));
+        return tasks;
     }
 
     private void encodeIfLive(LiveRecords.Entry entry) {
@@ -135,6 +159,7 @@ final class OffsetsLogWriter {
     /** The size of the last copy counts too, so that a low estimate cannot make compactions follow each other. */
     private boolean isCompactionDue() {
         long liveBytes = liveRecords.getSizeBytes()
+                + tables.getHeapBytes()
                 + OffsetRecords.estimateLogBytes(offsets, thread.getTopics().getFeatureVersion());
         return logSizeBytes >= settings.compactionMinBytes() + 2 * Math.max(liveBytes, compactedSizeBytes);
     }
@@ -145,8 +170,10 @@ final class OffsetsLogWriter {
         }
         modifiedEntries.forEach(this::encodeIfLive);
         modifiedEntries.clear();
+        tables.listTables().forEach(table -> table.writeChanges(this::encodeFields));
+        writeRequested = false;
         if (compaction == null && isCompactionDue()) {
-            compaction = new Compaction(liveRecords.listEntries().iterator(), offsets.createCursor(), logSizeBytes);
+            compaction = new Compaction(listCopyTasks().iterator(), offsets.createCursor(), logSizeBytes);
         }
         if (compaction != null) {
             copyLiveRecords(compaction);
@@ -169,7 +196,7 @@ final class OffsetsLogWriter {
         int newBytes = nextPayload.size();
         long targetSizeBytes = Math.max(settings.maxBatchBytes() / 2, 2L * newBytes);
         while (running.remainingEntries.hasNext() && nextPayload.size() <= targetSizeBytes) {
-            encodeIfLive(running.remainingEntries.next());
+            running.remainingEntries.next().run();
         }
         while (running.remainingOffsets.hasNextBlock() && nextPayload.size() <= targetSizeBytes) {
             encodeOffsets(running.remainingOffsets.readNextBlock());

@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.LeaderListener;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
@@ -34,11 +35,16 @@ final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
         startSession();
     }
 
+    PartitionId getPartitionId() {
+        return leader.getPartitionId();
+    }
+
     boolean hasEnded() {
         return leader.hasEnded();
     }
 
     void submitRequest(PendingRequest<?> request) {
+        leader.recordCoordinatorRequest();
         if (!leader.isServing()) {
             request.fail(Errors.NOT_COORDINATOR);
         } else if (session != null && session.isLoaded()) {

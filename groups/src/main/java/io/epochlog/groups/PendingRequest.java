@@ -14,6 +14,7 @@ final class PendingRequest<T> {
     private final Function<ApiError, T> errorResponse;
     private final Consumer<T> callback;
     private boolean confirmationRequired;
+    private boolean errorConfirmationRequired;
     private boolean finished;
 
     PendingRequest(Shard.Operation<T> operation, Function<ApiError, T> errorResponse, Consumer<T> callback) {
@@ -28,8 +29,14 @@ final class PendingRequest<T> {
         return this;
     }
 
-    boolean isConfirmationRequired() {
-        return confirmationRequired;
+    /** Like {@link #requireConfirmation}, only for a refusal by the operation. */
+    PendingRequest<T> requireConfirmationOfErrors() {
+        errorConfirmationRequired = true;
+        return this;
+    }
+
+    boolean isConfirmationRequired(boolean failed) {
+        return confirmationRequired || (failed && errorConfirmationRequired);
     }
 
     Shard.Operation<T> getOperation() {

@@ -1,7 +1,9 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Timer;
 import java.util.ArrayList;
@@ -45,6 +47,9 @@ final class Shard {
     private final OffsetMemory offsetMemory;
     private final OffsetsLogWriter writer;
     private final ActiveGroups activeGroups;
+    private final ShardTables tables;
+    private final ShardTransactions transactions;
+    private final ReleasedOffsets releasedOffsets;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
     private @Nullable Timer expiryTimer;
@@ -57,17 +62,21 @@ final class Shard {
 
     Shard(
             GroupThread thread,
-            int partitionIndex,
+            PartitionId partitionId,
             ShardLog log,
             LiveRecords liveRecords,
             OffsetStore offsets,
+            ShardTables tables,
             long logSizeBytes) {
         this.thread = thread;
         this.liveRecords = liveRecords;
         this.offsets = offsets;
-        this.offsetMemory = new OffsetMemory(thread, partitionIndex, liveRecords, offsets);
-        this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, logSizeBytes);
+        this.tables = tables;
+        this.offsetMemory = new OffsetMemory(thread, partitionId.index(), liveRecords, offsets, tables);
+        this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, tables, logSizeBytes);
         this.activeGroups = new ActiveGroups(thread, this);
+        this.releasedOffsets = new ReleasedOffsets(this, tables.releasedOffsets());
+        this.transactions = new ShardTransactions(thread, this, partitionId, tables);
     }
 
     /** Starts a new session timeout for every member. */
@@ -76,6 +85,7 @@ final class Shard {
         offsets.removeTopics(getTopics()::isTopicDeleted);
         offsets.removeEmptyGroups();
         activeGroups.startGroups();
+        transactions.startTasks();
         scheduleExpiry();
         thread.addShard(this);
     }
@@ -85,6 +95,7 @@ final class Shard {
             closed = true;
             writer.close();
             activeGroups.stopGroups();
+            transactions.stopTasks();
             Objects.requireNonNull(expiryTimer).cancel();
             thread.removeShard(this);
         }
@@ -138,6 +149,28 @@ final class Shard {
         return groupIds.stream().map(this::summarizeGroup).toList();
     }
 
+    /** Applies a commit or a removal that is outside any transaction. */
+    void changeOffsets(OffsetChange change) {
+        transactions.getPendingOffsets().removeSuperseded(change);
+        writer.addOffsetChange(change);
+    }
+
+    GroupThread getThread() {
+        return thread;
+    }
+
+    ReleasedOffsets getReleasedOffsets() {
+        return releasedOffsets;
+    }
+
+    ShardTables getTables() {
+        return tables;
+    }
+
+    ShardTransactions getTransactions() {
+        return transactions;
+    }
+
     TopicCatalog getTopics() {
         return thread.getTopics();
     }
@@ -146,7 +179,7 @@ final class Shard {
         return liveRecords;
     }
 
-    /** Changes go through {@link #getWriter}. */
+    /** Changes go through {@link #changeOffsets}. */
     OffsetStore getOffsets() {
         return offsets;
     }
@@ -217,6 +250,7 @@ final class Shard {
 
     private void removeUnusedGroups() {
         scheduleExpiry();
+        releasedOffsets.removeEndedReleases();
         offsets.removeEmptyGroups();
         for (String groupId : List.copyOf(liveRecords.getGroupIds())) {
             if (!offsets.getGroupIds().contains(groupId)

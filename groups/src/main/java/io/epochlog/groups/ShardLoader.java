@@ -1,6 +1,7 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.offsets.OffsetStore;
+import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ final class ShardLoader {
     private final GroupThread thread;
     private final LiveRecords liveRecords = new LiveRecords();
     private final OffsetStore offsets = new OffsetStore();
+    private final ShardTables tables = ShardTables.createEmpty();
     private final OffsetsLogFormat.Decoder decoder;
     private long logSizeBytes;
     private @Nullable Shard shard;
@@ -19,6 +21,7 @@ final class ShardLoader {
         this.decoder = new OffsetsLogFormat.Decoder(
                 liveRecords::applyRecord,
                 offsets::applyChange,
+                tables.listTables(),
                 thread.getMetrics().incompleteWrites());
     }
 
@@ -27,8 +30,8 @@ final class ShardLoader {
         decoder.decodeBatches(batches);
     }
 
-    void startShard(int partitionIndex, ShardLog log) {
-        shard = new Shard(thread, partitionIndex, log, liveRecords, offsets, logSizeBytes);
+    void startShard(PartitionId partitionId, ShardLog log) {
+        shard = new Shard(thread, partitionId, log, liveRecords, offsets, tables, logSizeBytes);
         shard.start();
     }
 

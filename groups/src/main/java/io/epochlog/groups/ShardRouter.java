@@ -7,6 +7,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +24,19 @@ final class ShardRouter {
     private final GroupSettings settings;
     private final GroupMetrics metrics;
     private final ControllerChannel controller;
+    private final MarkerSender markerSender;
+    private final RetentionChannel retentionChannel;
     private final Map<PartitionId, OffsetsPartition> partitions = new TreeMap<>();
     private @Nullable GroupThread thread;
 
-    ShardRouter(NodeRuntime runtime, GroupSettings settings, ControllerChannel controller) {
+    ShardRouter(
+            NodeRuntime runtime,
+            GroupSettings settings,
+            ControllerChannel controller,
+            MarkerSender markerSender,
+            RetentionChannel retentionChannel) {
+        this.retentionChannel = retentionChannel;
+        this.markerSender = markerSender;
         this.runtime = runtime;
         this.settings = settings;
         this.metrics = GroupMetrics.createIn(runtime.metrics());
@@ -35,12 +45,7 @@ final class ShardRouter {
 
     /** Returns the offsets partition of a group, or null while the offsets topic does not exist. */
     static @Nullable PartitionId findOffsetsPartition(MetadataImage image, String groupId) {
-        Topic topic = image.findTopic(Topic.OFFSETS_TOPIC_NAME);
-        return topic == null
-                ? null
-                : new PartitionId(
-                        topic.id(),
-                        Math.floorMod(groupId.hashCode(), topic.partitions().size()));
+        return image.findOffsetsPartition(groupId.hashCode());
     }
 
     void handleLeadership(PartitionLeader leader) {
@@ -70,8 +75,16 @@ final class ShardRouter {
     }
 
     void submitRequest(String groupId, PendingRequest<?> request) {
-        PartitionId partitionId = findOffsetsPartition(controller.getImage(), groupId);
-        OffsetsPartition partition = partitionId == null ? null : partitions.get(partitionId);
+        submitToPartition(findOffsetsPartition(controller.getImage(), groupId), request);
+    }
+
+    @Nullable
+    OffsetsPartition findLedPartition(String groupId) {
+        return findPartition(findOffsetsPartition(controller.getImage(), groupId));
+    }
+
+    void submitToPartition(@Nullable PartitionId partitionId, PendingRequest<?> request) {
+        OffsetsPartition partition = findPartition(partitionId);
         if (partition == null) {
             request.fail(Errors.NOT_COORDINATOR);
         } else {
@@ -84,9 +97,14 @@ final class ShardRouter {
         return List.copyOf(partitions.values());
     }
 
+    private @Nullable OffsetsPartition findPartition(@Nullable PartitionId partitionId) {
+        OffsetsPartition partition = partitionId == null ? null : partitions.get(partitionId);
+        return partition == null || partition.hasEnded() ? null : partition;
+    }
+
     private GroupThread getOrStartThread() {
         if (thread == null) {
-            thread = new GroupThread(runtime, settings, metrics, controller);
+            thread = new GroupThread(runtime, settings, metrics, controller, markerSender, retentionChannel);
         }
         return thread;
     }

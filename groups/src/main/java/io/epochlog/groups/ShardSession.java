@@ -91,8 +91,8 @@ final class ShardSession {
         thread.postTask(() -> loader.getShard()
                 .runOperation(
                         request.getOperation(),
-                        response -> postIfOpen(() -> sendReply(request, () -> request.complete(response))),
-                        error -> postIfOpen(() -> sendReply(request, () -> request.fail(error)))));
+                        response -> postIfOpen(() -> sendReply(request, false, () -> request.complete(response))),
+                        error -> postIfOpen(() -> sendReply(request, true, () -> request.fail(error)))));
     }
 
     /** Fails the pending requests with a retriable error. Their writes may still commit. */
@@ -115,9 +115,9 @@ final class ShardSession {
         failedRequests.forEach(request -> request.fail(Errors.NOT_COORDINATOR));
     }
 
-    private void sendReply(PendingRequest<?> request, Runnable reply) {
+    private void sendReply(PendingRequest<?> request, boolean failed, Runnable reply) {
         pendingRequests.remove(request);
-        if (request.isConfirmationRequired()) {
+        if (request.isConfirmationRequired(failed)) {
             replyIfConfirmed(request, reply);
         } else {
             reply.run();
@@ -156,7 +156,7 @@ final class ShardSession {
     private void readLog(long offset, long endOffset) {
         if (offset >= endOffset) {
             thread.postTask(() -> {
-                loader.startShard(leader.getPartitionId().index(), new Link());
+                loader.startShard(leader.getPartitionId(), new Link());
                 postIfOpen(this::finishLoad);
             });
             return;

@@ -77,6 +77,24 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return topicId.equals(Uuid.ZERO_UUID) ? topicsByName.get(name) : topicsById.get(topicId);
     }
 
+    /** Returns -1 if the partition is unknown or has had no forced election. */
+    int getLastForcedEpoch(PartitionId partitionId) {
+        PartitionState state = image.findPartition(partitionId);
+        return state == null ? -1 : state.lastForcedEpoch();
+    }
+
+    /** Also finds internal topics. */
+    @Nullable
+    String findTopicName(UUID topicId) {
+        Topic topic = image.findTopic(topicId);
+        return topic == null ? null : topic.name();
+    }
+
+    boolean isProtectedBy(String topicName, String groupId) {
+        Topic topic = image.findTopic(topicName);
+        return topic != null && topic.config().protectedGroupIds().contains(groupId);
+    }
+
     int getFeatureVersion() {
         return image.getFeatureVersion();
     }
@@ -109,7 +127,7 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? OffsetGaps.NONE : state.getGaps();
     }
 
-    private static UUID toUuid(Uuid topicId) {
+    static UUID toUuid(Uuid topicId) {
         return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
     }
 

@@ -18,6 +18,9 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.retention.RetentionRequest;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
@@ -64,6 +67,7 @@ final class CoordinatorFixture {
     final SimulatedNode node;
     final InMemoryLog log;
     final Map<String, TopicFilter> filtersByMemberId = new HashMap<>();
+    final Map<PartitionId, Long> highWatermarks = new HashMap<>();
     InMemoryLeader leader;
     boolean controllerAvailable = true;
 
@@ -74,6 +78,7 @@ final class CoordinatorFixture {
     private MetadataImage image = MetadataImage.EMPTY;
     private NodeRuntime runtime;
     private GroupCoordinator coordinator;
+    private RetentionChannel retentionChannel;
     private Consumer<MetadataUpdate> metadataListener;
     private Consumer<PartitionLeader> leadershipListener;
 
@@ -182,7 +187,7 @@ final class CoordinatorFixture {
                 "connection",
                 InetAddress.getLoopbackAddress(),
                 KafkaPrincipal.ANONYMOUS,
-                new ListenerName("client"),
+                new ListenerName(BrokerProfile.DEFAULT_LISTENER),
                 SecurityProtocol.PLAINTEXT,
                 ClientInformation.EMPTY,
                 false);
@@ -250,8 +255,20 @@ final class CoordinatorFixture {
         });
     }
 
+    public RetentionChannel getRetentionChannel() {
+        return retentionChannel;
+    }
+
+    public Participants getTransactionParticipants() {
+        return new Participants(runtime, PartialFakes.adaptTo(ControllerChannel.class, this), _ -> null);
+    }
+
     private void startBroker() {
         runtime = node.start();
+        retentionChannel = new RetentionChannel(
+                runtime,
+                PartialFakes.adaptTo(ControllerChannel.class, this),
+                bound -> bound == RetentionRequest.Bound.HIGH_WATERMARK ? Map.copyOf(highWatermarks) : Map.of());
         coordinator = new GroupCoordinator(
                 runtime,
                 settings,

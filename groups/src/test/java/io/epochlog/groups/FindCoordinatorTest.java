@@ -39,10 +39,9 @@ class FindCoordinatorTest {
     }
 
     @Test
-    void refusesTransactionalAndShareKeys() {
-        assertThat(findCoordinator(1, 2).errorMessage()).contains("transactional.id");
+    void refusesShareKeys() {
         assertThat(findCoordinator(2, 6).errorMessage()).contains("share groups");
-        assertThat(Errors.forCode(findCoordinator(1, 6).errorCode()).exception())
+        assertThat(Errors.forCode(findCoordinator(2, 6).errorCode()).exception())
                 .isNotInstanceOf(RetriableException.class);
         assertThat(fixture.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME)).isNull();
     }

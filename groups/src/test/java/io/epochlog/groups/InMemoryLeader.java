@@ -66,6 +66,10 @@ final class InMemoryLeader {
         return ended;
     }
 
+    public void recordCoordinatorRequest() {
+        // Only the load balancer reads the count.
+    }
+
     public boolean isServing() {
         return serving;
     }

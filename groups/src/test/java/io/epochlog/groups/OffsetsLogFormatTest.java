@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +17,7 @@ class OffsetsLogFormatTest {
                 .next()
                 .value();
         value.put(value.position() + Integer.BYTES, (byte) 2);
-        OffsetsLogFormat.Decoder decoder = new OffsetsLogFormat.Decoder((_, _) -> {}, _ -> {}, _ -> {});
+        OffsetsLogFormat.Decoder decoder = new OffsetsLogFormat.Decoder((_, _) -> {}, _ -> {}, List.of(), _ -> {});
         assertThatThrownBy(() -> decoder.decodeBatches(batch)).hasMessageContaining("has formatVersion=2");
     }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.kafka;
 
+import io.epochlog.kafka.audit.AuditedDecoder;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AccessRules;
@@ -58,7 +59,12 @@ final class ApiRegistry implements Session.FrameDecoder {
         Invariants.checkState(rules.hasRule(apiKey), "apiKey=%s has no entry in AccessRules", apiKey);
         apisByKey.put(
                 apiKey.id,
-                new Api(apiKey.name, apiKey.oldestVersion(), apiKey.latestVersion(false), startMode, decoder));
+                new Api(
+                        apiKey.name,
+                        apiKey.oldestVersion(),
+                        apiKey.latestVersion(false),
+                        startMode,
+                        AuditedDecoder.wrapDecoder(apiKey, decoder)));
         advertisedKeys.add(apiKey);
     }
 

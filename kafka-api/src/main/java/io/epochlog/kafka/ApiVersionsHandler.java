@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
+import io.epochlog.runtime.FeatureVersion;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -16,6 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** ApiVersions: advertises exactly the registered APIs. */
 final class ApiVersionsHandler implements RequestDecoder {
+    private static final String TRANSACTION_FEATURE = "transaction.version";
+    private static final short TRANSACTION_VERSION = 2;
+
     private final BrokerContext context;
     private final ApiRegistry apis;
 
@@ -34,8 +38,27 @@ final class ApiVersionsHandler implements RequestDecoder {
         ApiVersionsRequestData request = new ApiVersionsRequestData(new ByteBufferAccessor(body), version);
         return exchange -> {
             exchange.getSession().setClientSoftwareName(request.clientSoftwareName());
-            exchange.sendResponse(createResponse(isMisrouted(request) ? Errors.REBOOTSTRAP_REQUIRED : Errors.NONE));
+            exchange.sendResponse(
+                    addFeatures(createResponse(isMisrouted(request) ? Errors.REBOOTSTRAP_REQUIRED : Errors.NONE)));
         };
+    }
+
+    /** KIP-890: a Java producer uses version 2 of the transaction protocol once a broker lists it as finalized. */
+    private ApiVersionsResponseData addFeatures(ApiVersionsResponseData response) {
+        int featureVersion = context.getImage().getFeatureVersion();
+        response.supportedFeatures()
+                .add(new ApiVersionsResponseData.SupportedFeatureKey()
+                        .setName(TRANSACTION_FEATURE)
+                        .setMaxVersion(TRANSACTION_VERSION));
+        if (featureVersion >= FeatureVersion.V2) {
+            response.setFinalizedFeaturesEpoch(featureVersion)
+                    .finalizedFeatures()
+                    .add(new ApiVersionsResponseData.FinalizedFeatureKey()
+                            .setName(TRANSACTION_FEATURE)
+                            .setMinVersionLevel(TRANSACTION_VERSION)
+                            .setMaxVersionLevel(TRANSACTION_VERSION));
+        }
+        return response;
     }
 
     /** KIP-1242: the client expected another cluster or broker at this address. */

@@ -1,5 +1,6 @@
 package io.epochlog.kafka;
 
+import io.epochlog.kafka.codec.ProduceRequestReader;
 import io.epochlog.kafka.codec.RequestHeaderReader;
 import io.epochlog.kafka.codec.RequestReader;
 import io.epochlog.kafka.security.AccessGate;
@@ -70,6 +71,9 @@ final class InPlaceDispatcher {
         }
         RequestReader reader = route.handler().getReader();
         reader.openRequest(frame, version);
+        if (grants != null && reader instanceof ProduceRequestReader produce && produce.isTransactional()) {
+            return null; // The grants do not cover transactional IDs.
+        }
         int partitionCount = 0;
         for (int topicCount = 1; reader.readNextTopic(); topicCount++) {
             partitionCount += reader.getRemainingPartitionCount();

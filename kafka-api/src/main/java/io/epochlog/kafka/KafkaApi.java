@@ -1,13 +1,16 @@
 package io.epochlog.kafka;
 
 import io.epochlog.groups.GroupService;
+import io.epochlog.groups.TransactionService;
 import io.epochlog.kafka.admin.AlterConfigsHandler;
 import io.epochlog.kafka.admin.CreatePartitionsHandler;
 import io.epochlog.kafka.admin.DeleteRecordsHandler;
 import io.epochlog.kafka.admin.DescribeConfigsHandler;
 import io.epochlog.kafka.admin.ElectLeadersHandler;
 import io.epochlog.kafka.admin.LogDirsHandler;
+import io.epochlog.kafka.admin.OpenTransactionHandler;
 import io.epochlog.kafka.admin.OperatorHandler;
+import io.epochlog.kafka.admin.QuotaHandler;
 import io.epochlog.kafka.admin.ReassignmentHandler;
 import io.epochlog.kafka.admin.TopicAdminHandler;
 import io.epochlog.kafka.common.ImageRefresher;
@@ -37,6 +40,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
@@ -49,20 +53,20 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
-import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -80,14 +84,17 @@ public final class KafkaApi {
             ControllerChannel controller,
             LocalReplicas replicas,
             LogStore store,
-            GroupService groups) {
+            GroupService groups,
+            TransactionService transactions) {
         context = new BrokerContext(
                 runtime,
                 settings,
                 controller,
                 store,
                 new ImageRefresher(runtime.loop(), controller),
-                new LeaderResolver(controller, replicas),
+                new LeaderResolver(runtime.loop(), controller, replicas),
+                replicas.getTransactionParticipants(),
+                replicas.getRetentionChannel(),
                 MemoryBudget.createBudget(settings, runtime.metrics()),
                 new RefusalLog(runtime),
                 new RequestLatencies(runtime.metrics()),
@@ -99,6 +106,7 @@ public final class KafkaApi {
                 settings, rules, settings.security().authenticationRequired() ? new AccessGate(context, rules) : null);
         registerSecurityApis();
         registerDataApis();
+        registerTransactionApis(transactions);
         registerAdminApis();
         registerClusterChangeApis();
         GroupHandler groupHandler = new GroupHandler(groups, context);
@@ -106,12 +114,17 @@ public final class KafkaApi {
             apis.registerDecoder(
                     apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);
         }
-        apis.registerOperatorDecoder(new OperatorHandler(context));
+        apis.registerOperatorDecoder(new OperatorHandler(context, sessions.getUsageSampler()));
     }
 
     /** Safe to call on a network thread. */
     public ClientSession openSession(ClientConnection connection) {
         return new Session(context, sessions, apis, connection);
+    }
+
+    /** See {@link SessionRegistry#closeSessions}. */
+    public int closeSessions(int maxCount) {
+        return sessions.closeSessions(maxCount);
     }
 
     private void registerSecurityApis() {
@@ -140,12 +153,17 @@ public final class KafkaApi {
                 StartMode.SERIAL,
                 DescribeUserScramCredentialsRequestData::new,
                 users::handleDescribeUsers);
-        // kafka-configs lists quotas before users. There are none.
+        QuotaHandler quotas = new QuotaHandler(context);
         apis.registerHandler(
                 ApiKeys.DESCRIBE_CLIENT_QUOTAS,
                 StartMode.SERIAL,
                 DescribeClientQuotasRequestData::new,
-                (exchange, _) -> exchange.sendResponse(new DescribeClientQuotasResponseData().setErrorMessage(null)));
+                quotas::handleDescribeQuotas);
+        apis.registerHandler(
+                ApiKeys.ALTER_CLIENT_QUOTAS,
+                StartMode.SERIAL,
+                AlterClientQuotasRequestData::new,
+                quotas::handleAlterQuotas);
     }
 
     private void registerDataApis() {
@@ -159,11 +177,23 @@ public final class KafkaApi {
                 StartMode.PIPELINED,
                 OffsetForLeaderEpochRequestData::new,
                 lookups::handleOffsetForLeaderEpoch);
+    }
+
+    private void registerTransactionApis(TransactionService transactions) {
+        TransactionHandler handler = new TransactionHandler(transactions, new InitProducerIdHandler(context));
+        apis.registerDecoder(ApiKeys.INIT_PRODUCER_ID, StartMode.PIPELINED, handler);
+        TransactionService.API_KEYS.forEach(apiKey -> apis.registerDecoder(apiKey, StartMode.SERIAL, handler));
+        OpenTransactionHandler openTransactions = new OpenTransactionHandler(context);
         apis.registerHandler(
-                ApiKeys.INIT_PRODUCER_ID,
-                StartMode.PIPELINED,
-                InitProducerIdRequestData::new,
-                new InitProducerIdHandler(context)::handleRequest);
+                ApiKeys.DESCRIBE_PRODUCERS,
+                StartMode.SERIAL,
+                DescribeProducersRequestData::new,
+                openTransactions::handleDescribeProducers);
+        apis.registerHandler(
+                ApiKeys.WRITE_TXN_MARKERS,
+                StartMode.SERIAL,
+                WriteTxnMarkersRequestData::new,
+                openTransactions::handleWriteMarkers);
     }
 
     private void registerAdminApis() {

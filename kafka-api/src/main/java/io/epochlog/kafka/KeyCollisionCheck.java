@@ -14,6 +14,8 @@ final class KeyCollisionCheck {
             ApiKeys.METADATA,
             ApiKeys.OFFSET_FOR_LEADER_EPOCH,
             ApiKeys.JOIN_GROUP,
+            ApiKeys.ADD_PARTITIONS_TO_TXN,
+            ApiKeys.DESCRIBE_PRODUCERS,
             ApiKeys.OFFSET_DELETE,
             ApiKeys.DELETE_GROUPS,
             ApiKeys.CREATE_TOPICS,

@@ -13,7 +13,7 @@ class ApiRegistryTest {
     void refusesToServeApiWithoutRule() {
         ApiRegistry registry = new ApiRegistry(KafkaApiSettings.DEFAULTS, new AccessRules(), null);
 
-        assertThatThrownBy(() -> registry.registerDecoder(ApiKeys.END_TXN, StartMode.SERIAL, (_, _) -> _ -> {}))
-                .hasMessageContaining("END_TXN has no entry in AccessRules");
+        assertThatThrownBy(() -> registry.registerDecoder(ApiKeys.SHARE_FETCH, StartMode.SERIAL, (_, _) -> _ -> {}))
+                .hasMessageContaining("SHARE_FETCH has no entry in AccessRules");
     }
 }

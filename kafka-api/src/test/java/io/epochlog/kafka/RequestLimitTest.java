@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.Topic;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -125,5 +129,24 @@ class RequestLimitTest {
                 IntStream.range(0, partitionCount)
                         .mapToObj(index -> Requests.createPosition(index, 0))
                         .toArray(FetchPartition[]::new));
+    }
+
+    /** The remaining APIs key only what the broker chooses. */
+    @Test
+    void collisionCheckCoversEveryAdvertisedApiWithKeysFromTheClient() {
+        Stream<ApiKeys> uncheckedApis = cluster
+                .connectClient(1)
+                .callApi(new ApiVersionsRequestData(), ApiVersionsResponseData.class)
+                .apiKeys()
+                .stream()
+                .map(api -> ApiKeys.forId(api.apiKey()))
+                .filter(apiKey -> !KeyCollisionCheck.KEYED_APIS.contains(apiKey))
+                .filter(apiKey -> Stream.of(apiKey.messageType.newRequest(), apiKey.messageType.newResponse())
+                        .flatMap(message -> Stream.of(message.getClass().getDeclaredClasses()))
+                        .anyMatch(Collection.class::isAssignableFrom));
+
+        assertThat(uncheckedApis)
+                .containsOnly(
+                        ApiKeys.FETCH, ApiKeys.API_VERSIONS, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.DESCRIBE_TRANSACTIONS);
     }
 }

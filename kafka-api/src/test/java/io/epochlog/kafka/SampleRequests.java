@@ -39,7 +39,7 @@ public final class SampleRequests {
         for (BoundField field : schema.fields()) {
             struct.set(
                     field,
-                    field.def.name.equals("transactional_id")
+                    field.def.name.equals("transactional_id") && field.def.type.isNullable()
                             ? null
                             : editor.apply(field.def, createValue(field.def.name, field.def.type, topic, editor)));
         }
@@ -57,6 +57,7 @@ public final class SampleRequests {
             case "STRING" -> name.equals("subscribed_topic_regex") ? "" : topic.name();
             case "UUID" -> KafkaIds.toKafkaUuid(topic.id());
             case "BOOLEAN" -> false;
+            case "FLOAT64" -> 1.0;
             // 2 is TOPIC as a resource type, and a valid code in the other fields of an ACL.
             case "INT8" ->
                 (byte)

@@ -81,8 +81,12 @@ public final class TestClient implements ClientConnection {
     }
 
     /** Runs {@code onAdmitted} once the broker would read a request of {@code sizeBytes}. */
-    public void announceLargeRequest(int sizeBytes, Runnable onAdmitted) {
-        loop.execute(() -> session.admitLargeRequest(sizeBytes, onAdmitted));
+    public void announceLargeRequest(int sizeBytes, boolean resumed, Runnable onAdmitted) {
+        loop.execute(() -> session.admitLargeRequest(sizeBytes, resumed, onAdmitted));
+    }
+
+    public void suspendLargeRequest() {
+        loop.execute(session::suspendLargeRequest);
     }
 
     public void sendRequest(ApiMessage request) {

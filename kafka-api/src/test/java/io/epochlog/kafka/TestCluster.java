@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Three brokers with the production storage, replication and Kafka API on simulated disks and links. */
@@ -137,10 +138,21 @@ public final class TestCluster {
                 throw new AssertionError("brokerId=" + runtime.nodeId() + " reported damage");
             }
         });
-        KafkaApi api = new KafkaApi(runtime, settings, channel, replicas, store, (_, request, _, callback) -> {
-            groupRequests.add(request);
-            groupCallbacks.add(callback);
-        });
+        KafkaApi api = new KafkaApi(
+                runtime,
+                settings,
+                channel,
+                replicas,
+                store,
+                (_, request, _, callback) -> {
+                    groupRequests.add(request);
+                    groupCallbacks.add(callback);
+                },
+                (request, client) -> {
+                    groupRequests.add(request);
+                    client.sendResponse(
+                            ApiKeys.forId(request.apiKey()).messageType.newResponse());
+                });
         brokers.put(runtime.nodeId(), new Broker(runtime, channel, store, replicas, api));
         store.beginIncarnation(
                 controller.image.getClusterId(),

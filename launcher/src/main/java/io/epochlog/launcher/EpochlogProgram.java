@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class EpochlogProgram implements NodeProgram {
     private static final String MAIN_CLASS = "io.epochlog.server.ServerMain";
 
+    /** bin/epochlog sets this if bin/create-aot-cache has run for this build and JDK. */
+    private static final String AOT_DIRECTORY_PROPERTY = "epochlog.aot.directory";
+
     private final @Nullable Path releaseDirectory;
 
     public EpochlogProgram() {
@@ -35,6 +38,10 @@ public final class EpochlogProgram implements NodeProgram {
         arguments.add("@"
                 + (releaseDirectory == null ? Installation.getHomeDirectory() : releaseDirectory)
                         .resolve("config/" + node.role().getName() + ".jvm-options"));
+        String aotDirectory = System.getProperty(AOT_DIRECTORY_PROPERTY);
+        if (aotDirectory != null && releaseDirectory == null) {
+            arguments.add("-XX:AOTCache=" + Path.of(aotDirectory, node.role().getName() + ".aot"));
+        }
         arguments.addAll(spec.jvmOptions());
         arguments.addAll(List.of(
                 "-cp",

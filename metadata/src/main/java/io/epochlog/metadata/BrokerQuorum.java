@@ -24,10 +24,15 @@ public record BrokerQuorum(List<Integer> memberIds, List<Integer> previousMember
      * that half, so it has seen each stable barrier, and no further member could add evidence.
      */
     public boolean isConfirmedBy(IntPredicate isConfirming, IntPredicate hasEmptyDisk) {
-        return Stream.of(memberIds, previousMemberIds)
-                .allMatch(brokerIds -> isMajorityOf(brokerIds, isConfirming)
-                        || (!isMajorityOf(brokerIds, isConfirming.negate())
-                                && brokerIds.stream().allMatch(isConfirming.or(hasEmptyDisk)::test)));
+        IntPredicate hasReported = isConfirming.or(hasEmptyDisk);
+        boolean confirmedByMembers = isMajorityOf(memberIds, isConfirming)
+                || (!isMajorityOf(memberIds, isConfirming.negate())
+                        && memberIds.stream().allMatch(hasReported::test));
+        // The present members cover every later barrier. Before the first members, the previous ones may have no image.
+        boolean confirmedByPreviousMembers = isMajorityOf(previousMemberIds, isConfirming)
+                || (previousMemberIds.stream().anyMatch(isConfirming::test)
+                        && previousMemberIds.stream().allMatch(hasReported::test));
+        return confirmedByMembers && confirmedByPreviousMembers;
     }
 
     /** Returns the present and the previous members, in ascending order. */

@@ -37,4 +37,8 @@ public record BrokerState(
     public BrokerState withSlow(boolean value) {
         return new BrokerState(identity, profile, live, draining, value);
     }
+
+    public BrokerState withProfile(BrokerProfile newProfile) {
+        return new BrokerState(identity, newProfile, live, draining, slow);
+    }
 }

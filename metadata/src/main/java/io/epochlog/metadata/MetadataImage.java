@@ -25,6 +25,7 @@ public final class MetadataImage {
             DeletedTopics.EMPTY,
             SecurityImage.EMPTY,
             DEFAULT_REASSIGNMENT_THROTTLE,
+            ClusterSettings.DEFAULTS,
             FeatureVersion.V1,
             MetadataHistory.EMPTY);
 
@@ -36,6 +37,7 @@ public final class MetadataImage {
     private final DeletedTopics deletedTopics;
     private final SecurityImage security;
     private final long reassignmentThrottle;
+    private final ClusterSettings clusterSettings;
     private final int featureVersion;
     private final MetadataHistory history;
 
@@ -48,6 +50,7 @@ public final class MetadataImage {
             DeletedTopics deletedTopics,
             SecurityImage security,
             long reassignmentThrottle,
+            ClusterSettings clusterSettings,
             int featureVersion,
             MetadataHistory history) {
         this.index = index;
@@ -58,6 +61,7 @@ public final class MetadataImage {
         this.deletedTopics = deletedTopics;
         this.security = security;
         this.reassignmentThrottle = reassignmentThrottle;
+        this.clusterSettings = clusterSettings;
         this.featureVersion = featureVersion;
         this.history = history;
     }
@@ -101,6 +105,10 @@ public final class MetadataImage {
     /** Returns the bytes per second that each broker may send to the replicas that reassignments add. */
     public long getReassignmentThrottle() {
         return reassignmentThrottle;
+    }
+
+    public ClusterSettings getClusterSettings() {
+        return clusterSettings;
     }
 
     public Collection<BrokerState> getBrokers() {
@@ -158,6 +166,15 @@ public final class MetadataImage {
                 : topic.partitions().get(partitionId.index());
     }
 
+    /** Returns the offsets partition of a group ID's hash code or of a transactional producer ID, or null without that topic. */
+    public @Nullable PartitionId findOffsetsPartition(long key) {
+        Topic topic = findTopic(Topic.OFFSETS_TOPIC_NAME);
+        return topic == null
+                ? null
+                : new PartitionId(
+                        topic.id(), Math.floorMod(key, topic.partitions().size()));
+    }
+
     /** Returns the image at {@code newIndex}, after {@code records}. */
     public MetadataImage applyRecords(long newIndex, List<? extends MetadataRecord> records) {
         UUID newClusterId = clusterId;
@@ -167,6 +184,7 @@ public final class MetadataImage {
         DeletedTopics newDeletedTopics = deletedTopics;
         SecurityImage newSecurity = security;
         long newThrottle = reassignmentThrottle;
+        ClusterSettings newSettings = clusterSettings;
         int newFeatureVersion = featureVersion;
         MetadataHistory newHistory = history;
         for (MetadataRecord record : records) {
@@ -177,17 +195,24 @@ public final class MetadataImage {
                 case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
                 case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
                 case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
+                case MetadataRecord.SetClusterSettings(ClusterSettings settings) -> {
+                    newSettings = settings;
+                    newTopics = applyDefaults(newTopics, settings);
+                }
                 case MetadataRecord.PutBroker(BrokerState broker) ->
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
                 case MetadataRecord.PutUser user ->
                     newSecurity = newSecurity.putUser(user.userName(), user.verifiers());
+                case MetadataRecord.PutQuotas quotas ->
+                    newSecurity = newSecurity.putQuotas(quotas.entity(), quotas.values());
                 case MetadataRecord.PutAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, true);
                 case MetadataRecord.RemoveAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, false);
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
                 case MetadataRecord.PutTopic(UUID topicId, String name, TopicConfig config) -> {
                     Topic existing = newTopics.get(topicId);
                     List<PartitionState> partitions = existing == null ? PartitionList.EMPTY : existing.partitions();
-                    newTopics = newTopics.plus(topicId, new Topic(topicId, name, config, partitions));
+                    newTopics = newTopics.plus(
+                            topicId, new Topic(topicId, name, shareDefaults(config, newSettings), partitions));
                     newTopicIds = newTopicIds.plus(name, topicId);
                 }
                 case MetadataRecord.RemoveTopic(UUID topicId) -> {
@@ -214,6 +239,7 @@ public final class MetadataImage {
                 newDeletedTopics,
                 newSecurity,
                 newThrottle,
+                newSettings,
                 newFeatureVersion,
                 newHistory);
     }
@@ -230,6 +256,9 @@ public final class MetadataImage {
         if (reassignmentThrottle != DEFAULT_REASSIGNMENT_THROTTLE) {
             records.add(new MetadataRecord.SetReassignmentThrottle(reassignmentThrottle));
         }
+        if (!clusterSettings.overrides().isEmpty()) {
+            records.add(new MetadataRecord.SetClusterSettings(clusterSettings));
+        }
         history.addRecords(records);
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         security.addRecords(records);
@@ -242,5 +271,25 @@ public final class MetadataImage {
     private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {
         PartitionList partitions = ((PartitionList) topic.partitions()).withState(partitionIndex, state);
         return new Topic(topic.id(), topic.name(), topic.config(), partitions);
+    }
+
+    /** The internal topic inherits nothing: retention would delete committed offsets. */
+    private static PSortedMap<UUID, Topic> applyDefaults(PSortedMap<UUID, Topic> oldTopics, ClusterSettings defaults) {
+        PSortedMap<UUID, Topic> newTopics = oldTopics;
+        for (Topic topic : oldTopics.values()) {
+            if (!topic.isInternal()) {
+                newTopics = newTopics.plus(
+                        topic.id(),
+                        new Topic(topic.id(), topic.name(), topic.config().withDefaults(defaults), topic.partitions()));
+            }
+        }
+        return newTopics;
+    }
+
+    /** Saves a copy of the defaults for each topic. */
+    private static TopicConfig shareDefaults(TopicConfig config, ClusterSettings defaults) {
+        return defaults.equals(config.inherited())
+                ? new TopicConfig(config.overrides(), config.hadRetentionLimit(), defaults, config.protectedGroupIds())
+                : config;
     }
 }

@@ -67,4 +67,14 @@ public sealed interface MetadataRecord {
     @WireTag(210)
     @Since(2)
     record RetireTopicIds(long series, long endIndex) implements MetadataRecord {}
+
+    /** Sets the defaults of new and existing topics. A record for each topic would not fit in one log entry. */
+    @WireTag(440)
+    @Since(2)
+    record SetClusterSettings(ClusterSettings settings) implements MetadataRecord {}
+
+    /** Replaces an entity's quotas: decimal values by {@link QuotaType#getKey}. An empty map deletes the entity. */
+    @WireTag(460)
+    @Since(2)
+    record PutQuotas(QuotaEntity entity, Map<String, String> values) implements MetadataRecord {}
 }

@@ -9,20 +9,23 @@ import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
-/** The users and ACLs of a {@link MetadataImage}. Immutable and thread-safe. */
+/** The users, ACLs and quotas of a {@link MetadataImage}. Immutable and thread-safe. */
 public final class SecurityImage {
-    static final SecurityImage EMPTY = new SecurityImage(TreePMap.empty(), TreePMap.empty(), 0);
+    static final SecurityImage EMPTY = new SecurityImage(TreePMap.empty(), TreePMap.empty(), 0, TreePMap.empty());
 
     private final PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser;
     /** By principal, then by literal resource name. Prefixed ACLs are with the wildcard ones, under that name. */
     private final PSortedMap<String, PSortedMap<String, PSortedSet<Acl>>> acls;
 
     private final int aclCount;
+    private final PSortedMap<QuotaEntity, Map<String, String>> quotas;
 
     private SecurityImage(
             PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser,
             PSortedMap<String, PSortedMap<String, PSortedSet<Acl>>> acls,
-            int aclCount) {
+            int aclCount,
+            PSortedMap<QuotaEntity, Map<String, String>> quotas) {
+        this.quotas = quotas;
         this.verifiersByUser = verifiersByUser;
         this.acls = acls;
         this.aclCount = aclCount;
@@ -58,13 +61,27 @@ public final class SecurityImage {
         return getAcls(acl.principal(), getBucketName(acl)).contains(acl);
     }
 
+    /** The map keeps its identity until a quota changes. */
+    public Map<QuotaEntity, Map<String, String>> getQuotas() {
+        return quotas;
+    }
+
+    SecurityImage putQuotas(QuotaEntity entity, Map<String, String> values) {
+        return new SecurityImage(
+                verifiersByUser,
+                acls,
+                aclCount,
+                values.isEmpty() ? quotas.minus(entity) : quotas.plus(entity, TreePMap.from(values)));
+    }
+
     SecurityImage putUser(String userName, Map<String, ScramVerifier> verifiers) {
         return new SecurityImage(
                 verifiers.isEmpty()
                         ? verifiersByUser.minus(userName)
                         : verifiersByUser.plus(userName, TreePMap.from(verifiers)),
                 acls,
-                aclCount);
+                aclCount,
+                quotas);
     }
 
     SecurityImage setAclPresent(Acl acl, boolean present) {
@@ -76,12 +93,14 @@ public final class SecurityImage {
         return new SecurityImage(
                 verifiersByUser,
                 buckets.isEmpty() ? acls.minus(acl.principal()) : acls.plus(acl.principal(), buckets),
-                aclCount + bucket.size() - oldBucket.size());
+                aclCount + bucket.size() - oldBucket.size(),
+                quotas);
     }
 
     void addRecords(List<MetadataRecord> records) {
         verifiersByUser.forEach((userName, verifiers) -> records.add(new MetadataRecord.PutUser(userName, verifiers)));
         streamAcls().forEach(acl -> records.add(new MetadataRecord.PutAcl(acl)));
+        quotas.forEach((entity, values) -> records.add(new MetadataRecord.PutQuotas(entity, values)));
     }
 
     private PSortedMap<String, PSortedSet<Acl>> getBuckets(String principal) {

@@ -2,17 +2,25 @@ package io.epochlog.metadata;
 
 import io.epochlog.runtime.codec.Since;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic's settings.
  *
  * @param overrides the explicitly set keys, under Kafka's names, sorted
  * @param hadRetentionLimit whether earlier settings of the topic had a retention limit
+ * @param inherited the cluster-wide defaults, or null for the built-in ones. A change of them is thus a change of each topic
+ * @param protectedGroupIds R11: the groups whose unread records may not be deleted, sorted
  */
 public record TopicConfig(
-        Map<String, String> overrides, @Since(2) boolean hadRetentionLimit) {
+        Map<String, String> overrides,
+        @Since(2) boolean hadRetentionLimit,
+        @Since(2) @Nullable ClusterSettings inherited,
+        @Since(2) List<String> protectedGroupIds) {
     public static final TopicConfig DEFAULTS = new TopicConfig(Map.of());
 
     public TopicConfig {
@@ -21,12 +29,50 @@ public record TopicConfig(
 
     /** Creates the settings of a new topic. */
     public TopicConfig(Map<String, String> overrides) {
-        this(overrides, false);
+        this(overrides, false, null, List.of());
     }
 
     /** Returns the settings that succeed these. */
     public TopicConfig withOverrides(Map<String, String> newOverrides) {
-        return newOverrides.equals(overrides) ? this : new TopicConfig(newOverrides, mayHaveExpiredRecords());
+        return newOverrides.equals(overrides)
+                ? this
+                : new TopicConfig(newOverrides, mayHaveExpiredRecords(), inherited, protectedGroupIds);
+    }
+
+    public TopicConfig withDefaults(ClusterSettings defaults) {
+        return defaults.equals(getDefaults())
+                ? this
+                : new TopicConfig(overrides, mayHaveExpiredRecords(), defaults, protectedGroupIds);
+    }
+
+    /** Returns these settings without {@code resetKeys} and with {@code settings}, or throws an {@link IllegalArgumentException}. */
+    public TopicConfig mergeSettings(Map<String, String> settings, List<String> resetKeys) {
+        Map<String, String> merged = new TreeMap<>(overrides);
+        resetKeys.stream()
+                .filter(key -> !TopicSetting.isDiscarded(key))
+                .forEach(key -> merged.remove(TopicSetting.getByKey(key).getKey()));
+        settings.forEach((key, value) -> {
+            if (!TopicSetting.isDiscarded(key)) {
+                TopicSetting setting = TopicSetting.getByKey(key);
+                merged.put(setting.getKey(), setting.normalizeValue(value));
+            }
+        });
+        return withOverrides(merged);
+    }
+
+    public TopicConfig withProtection(String groupId, boolean enabled) {
+        Stream<String> others = protectedGroupIds.stream().filter(other -> !other.equals(groupId));
+        return new TopicConfig(
+                overrides,
+                hadRetentionLimit,
+                inherited,
+                (enabled ? Stream.concat(others, Stream.of(groupId)) : others)
+                        .sorted()
+                        .toList());
+    }
+
+    public ClusterSettings getDefaults() {
+        return inherited == null ? ClusterSettings.DEFAULTS : inherited;
     }
 
     public boolean hasRetentionLimit() {
@@ -38,14 +84,34 @@ public record TopicConfig(
         return hadRetentionLimit || hasRetentionLimit();
     }
 
-    /** Returns -1 for no limit. */
+    /** Returns -1 for no limit, as with {@code cleanup.policy=compact}. */
     public long getRetentionMs() {
-        return Long.parseLong(getValue(TopicSetting.RETENTION_MS));
+        return getRetentionLimit(TopicSetting.RETENTION_MS);
     }
 
-    /** Returns -1 for no limit. */
+    /** Returns -1 for no limit, as with {@code cleanup.policy=compact}. */
     public long getRetentionBytes() {
-        return Long.parseLong(getValue(TopicSetting.RETENTION_BYTES));
+        return getRetentionLimit(TopicSetting.RETENTION_BYTES);
+    }
+
+    public boolean isCompacted() {
+        return getValue(TopicSetting.CLEANUP_POLICY).contains("compact");
+    }
+
+    public long getDeleteRetentionMs() {
+        return Long.parseLong(getValue(TopicSetting.DELETE_RETENTION_MS));
+    }
+
+    public long getMinCompactionLagMs() {
+        return Long.parseLong(getValue(TopicSetting.MIN_COMPACTION_LAG_MS));
+    }
+
+    public long getMaxCompactionLagMs() {
+        return Long.parseLong(getValue(TopicSetting.MAX_COMPACTION_LAG_MS));
+    }
+
+    public double getMinCleanableDirtyRatio() {
+        return Double.parseDouble(getValue(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO));
     }
 
     public int getMinInSyncReplicas() {
@@ -60,11 +126,27 @@ public record TopicConfig(
         return Long.parseLong(getValue(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS));
     }
 
+    public long getMaxTimestampBehindMs() {
+        return Long.parseLong(getValue(TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS));
+    }
+
+    public int getMaxDecompressedRecordBytes() {
+        return Integer.parseInt(getValue(TopicSetting.MAX_DECOMPRESSED_MESSAGE_BYTES));
+    }
+
+    public boolean usesLogAppendTime() {
+        return getValue(TopicSetting.MESSAGE_TIMESTAMP_TYPE).equals("LogAppendTime");
+    }
+
     public boolean isIdempotenceRequired() {
         return Boolean.parseBoolean(getValue(TopicSetting.REQUIRE_IDEMPOTENCE));
     }
 
     public String getValue(TopicSetting setting) {
-        return overrides.getOrDefault(setting.getKey(), setting.getDefaultValue());
+        return overrides.getOrDefault(setting.getKey(), getDefaults().getValue(setting));
+    }
+
+    private long getRetentionLimit(TopicSetting setting) {
+        return getValue(TopicSetting.CLEANUP_POLICY).contains("delete") ? Long.parseLong(getValue(setting)) : -1;
     }
 }

@@ -2,86 +2,150 @@ package io.epochlog.metadata;
 
 import io.epochlog.runtime.KeySpelling;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog of topic settings, under Kafka's names. */
+/** The catalog of topic settings, under Kafka's names. Those without a description are accepted, and have no effect. */
 public enum TopicSetting {
     RETENTION_MS(
             "retention.ms",
+            "log.retention.ms",
             "-1",
-            -1,
-            Long.MAX_VALUE,
+            SettingType.createLong(-1),
             "Milliseconds after which records may be deleted; -1 for no limit."),
     RETENTION_BYTES(
             "retention.bytes",
+            "log.retention.bytes",
             "-1",
-            -1,
-            Long.MAX_VALUE,
+            SettingType.createLong(Long.MIN_VALUE).clampTo(-1, Long.MAX_VALUE),
             "Bytes per partition above which the oldest records may be deleted; -1 for no limit."),
     MIN_INSYNC_REPLICAS(
             "min.insync.replicas",
+            "min.insync.replicas",
             "2",
-            2,
-            Short.MAX_VALUE,
-            "Writes are refused while fewer replicas are in sync; at least 2."),
+            SettingType.createRange(1, Short.MAX_VALUE).clampTo(2, Short.MAX_VALUE),
+            "Writes are refused while fewer replicas are in sync; 1 is raised to 2."),
     MAX_MESSAGE_BYTES(
-            "max.message.bytes", "1048588", 61, 16 << 20, "The largest record batch, in bytes; at most 16 MiB."),
-    MESSAGE_TIMESTAMP_AFTER_MAX_MS(
-            "message.timestamp.after.max.ms",
-            "3600000",
-            0,
-            Long.MAX_VALUE,
-            "Milliseconds by which a record's timestamp may be ahead of the brokers' time."),
-    REQUIRE_IDEMPOTENCE(
-            "require.idempotence",
-            "true",
-            List.of("true", "false"),
-            "Whether batches without a producer ID are refused, unless sent with acks=0."),
-    CLEANUP_POLICY("cleanup.policy", "delete", List.of("delete"), "Only delete: key compaction is not supported."),
-    COMPRESSION_TYPE(
-            "compression.type",
-            "producer",
-            List.of("producer"),
-            "Only producer: batches keep the producer's compression."),
+            "max.message.bytes",
+            "message.max.bytes",
+            "1048588",
+            SettingType.createInt(0).clampTo(0, 16 << 20),
+            "The largest record batch, in bytes; more than 16 MiB is lowered to that."),
+    MAX_DECOMPRESSED_MESSAGE_BYTES(
+            "max.decompressed.message.bytes",
+            "max.decompressed.message.bytes",
+            "2147483639",
+            SettingType.createInt(1),
+            "The largest record of a compressed batch, in bytes."),
     MESSAGE_TIMESTAMP_TYPE(
             "message.timestamp.type",
+            "log.message.timestamp.type",
             "CreateTime",
-            List.of("CreateTime"),
-            "Only CreateTime: records keep the producer's timestamps."),
+            SettingType.createChoice("CreateTime", "LogAppendTime"),
+            "CreateTime keeps the producer's timestamps; LogAppendTime gives consumers the brokers' time."),
+    MESSAGE_TIMESTAMP_AFTER_MAX_MS(
+            "message.timestamp.after.max.ms",
+            "log.message.timestamp.after.max.ms",
+            "3600000",
+            SettingType.createLong(0),
+            "With CreateTime, milliseconds by which a timestamp may be ahead of the brokers' time."),
+    MESSAGE_TIMESTAMP_BEFORE_MAX_MS(
+            "message.timestamp.before.max.ms",
+            "log.message.timestamp.before.max.ms",
+            Long.toString(Long.MAX_VALUE),
+            SettingType.createLong(0),
+            "With CreateTime, milliseconds by which a timestamp may be behind the brokers' time."),
+    REQUIRE_IDEMPOTENCE(
+            "require.idempotence",
+            "require.idempotence",
+            "true",
+            SettingType.BOOLEAN,
+            "Whether batches without a producer ID are refused, unless sent with acks=0."),
+    CLEANUP_POLICY(
+            "cleanup.policy",
+            "log.cleanup.policy",
+            "delete",
+            SettingType.createListChoice("delete", "compact", "compact,delete"),
+            "delete applies the retention limits; compact keeps the latest record of each key."),
+    DELETE_RETENTION_MS(
+            "delete.retention.ms",
+            "log.cleaner.delete.retention.ms",
+            "86400000",
+            SettingType.createLong(0),
+            "Milliseconds for which a tombstone stays after every replica has compacted past it."),
+    MIN_COMPACTION_LAG_MS(
+            "min.compaction.lag.ms",
+            "log.cleaner.min.compaction.lag.ms",
+            "0",
+            SettingType.createLong(0),
+            "Milliseconds for which a record is exempt from compaction."),
+    MAX_COMPACTION_LAG_MS(
+            "max.compaction.lag.ms",
+            "log.cleaner.max.compaction.lag.ms",
+            Long.toString(Long.MAX_VALUE),
+            SettingType.createLong(1),
+            "Milliseconds after which a record is compacted regardless of min.cleanable.dirty.ratio."),
+    MIN_CLEANABLE_DIRTY_RATIO(
+            "min.cleanable.dirty.ratio",
+            "log.cleaner.min.cleanable.ratio",
+            "0.5",
+            SettingType.RATIO,
+            "The uncompacted fraction of a partition's bytes at which compaction starts."),
     UNCLEAN_LEADER_ELECTION_ENABLE(
             "unclean.leader.election.enable",
+            "unclean.leader.election.enable",
             "false",
-            List.of("false"),
-            "Only false: an unclean election needs an operator's command.");
-
-    private static final int MAX_QUOTED_LENGTH = 100;
+            SettingType.createChoice("false").withKind(SettingType.Kind.BOOLEAN),
+            "Only false: an unclean election can lose acknowledged records, and needs an operator's command."),
+    COMPRESSION_TYPE(
+            "compression.type",
+            "compression.type",
+            "producer",
+            SettingType.createChoice("producer", "uncompressed", "gzip", "snappy", "lz4", "zstd")),
+    COMPRESSION_GZIP_LEVEL("compression.gzip.level", "compression.gzip.level", "-1", SettingType.createRange(-1, 9)),
+    COMPRESSION_LZ4_LEVEL("compression.lz4.level", "compression.lz4.level", "9", SettingType.createRange(1, 17)),
+    COMPRESSION_ZSTD_LEVEL(
+            "compression.zstd.level", "compression.zstd.level", "3", SettingType.createRange(-131_072, 22)),
+    SEGMENT_BYTES("segment.bytes", "log.segment.bytes", "1073741824", SettingType.createInt(14)),
+    SEGMENT_MS("segment.ms", "log.roll.ms", "604800000", SettingType.createLong(1)),
+    SEGMENT_JITTER_MS("segment.jitter.ms", "log.roll.jitter.ms", "0", SettingType.createLong(0)),
+    SEGMENT_INDEX_BYTES("segment.index.bytes", "log.index.size.max.bytes", "10485760", SettingType.createInt(4)),
+    INDEX_INTERVAL_BYTES("index.interval.bytes", "log.index.interval.bytes", "4096", SettingType.createInt(0)),
+    PREALLOCATE("preallocate", "log.preallocate", "false", SettingType.BOOLEAN),
+    FILE_DELETE_DELAY_MS("file.delete.delay.ms", "log.segment.delete.delay.ms", "60000", SettingType.createLong(0)),
+    FLUSH_MESSAGES(
+            "flush.messages", "log.flush.interval.messages", Long.toString(Long.MAX_VALUE), SettingType.createLong(1)),
+    FLUSH_MS("flush.ms", "log.flush.interval.ms", Long.toString(Long.MAX_VALUE), SettingType.createLong(0)),
+    REMOTE_STORAGE_ENABLE("remote.storage.enable", "remote.storage.enable", "false", SettingType.BOOLEAN),
+    LOCAL_RETENTION_MS("local.retention.ms", "log.local.retention.ms", "-2", SettingType.createLong(-2)),
+    LOCAL_RETENTION_BYTES("local.retention.bytes", "log.local.retention.bytes", "-2", SettingType.createLong(-2)),
+    REMOTE_LOG_COPY_DISABLE("remote.log.copy.disable", "remote.log.copy.disable", "false", SettingType.BOOLEAN),
+    REMOTE_LOG_DELETE_ON_DISABLE(
+            "remote.log.delete.on.disable", "remote.log.delete.on.disable", "false", SettingType.BOOLEAN),
+    REMOTE_COPY_LAG_MS("remote.copy.lag.ms", "remote.copy.lag.ms", "0", SettingType.createLong(-1)),
+    REMOTE_COPY_LAG_BYTES("remote.copy.lag.bytes", "remote.copy.lag.bytes", "-1", SettingType.createLong(-1)),
+    MESSAGE_DOWNCONVERSION_ENABLE(
+            "message.downconversion.enable", "log.message.downconversion.enable", "true", SettingType.BOOLEAN),
+    ERRORS_DEADLETTERQUEUE_GROUP_ENABLE(
+            "errors.deadletterqueue.group.enable", "errors.deadletterqueue.group.enable", "false", SettingType.BOOLEAN);
 
     private final String key;
+    private final String clusterKey;
     private final String defaultValue;
-    private final long minimum;
-    private final long maximum;
 
     @SuppressWarnings("ImmutableEnumChecker")
-    private final List<String> choices;
+    private final SettingType type;
 
     private final String description;
 
-    TopicSetting(String key, String defaultValue, long minimum, long maximum, String description) {
-        this(key, defaultValue, minimum, maximum, List.of(), description);
+    TopicSetting(String key, String clusterKey, String defaultValue, SettingType type) {
+        this(key, clusterKey, defaultValue, type, "Accepted, without any effect.");
     }
 
-    TopicSetting(String key, String defaultValue, List<String> choices, String description) {
-        this(key, defaultValue, 0, 0, choices, description);
-    }
-
-    TopicSetting(
-            String key, String defaultValue, long minimum, long maximum, List<String> choices, String description) {
+    TopicSetting(String key, String clusterKey, String defaultValue, SettingType type, String description) {
         this.key = key;
+        this.clusterKey = clusterKey;
         this.defaultValue = defaultValue;
-        this.minimum = minimum;
-        this.maximum = maximum;
-        this.choices = choices;
+        this.type = type;
         this.description = description;
     }
 
@@ -92,53 +156,61 @@ public enum TopicSetting {
                 .orElse(null);
     }
 
-    /** Returns the setting, or throws an {@link IllegalArgumentException} that lists the supported keys. */
+    /** Returns the setting, or throws an {@link IllegalArgumentException}. */
     public static TopicSetting getByKey(String key) {
         TopicSetting setting = findByKey(key.strip());
         if (setting != null) {
             return setting;
         }
-        String shortKey = abbreviateText(key);
-        List<String> keys = Arrays.stream(values()).map(TopicSetting::getKey).toList();
-        throw new IllegalArgumentException("unknown topic setting '" + shortKey + "' (supported: "
-                + String.join(", ", keys) + ")" + KeySpelling.formatSuggestion(shortKey, keys));
+        String shortKey = SettingType.abbreviateText(key);
+        throw new IllegalArgumentException("unknown topic setting '" + shortKey
+                + "' ('epochlog topic describe' lists all)"
+                + KeySpelling.formatSuggestion(
+                        shortKey,
+                        Arrays.stream(values()).map(TopicSetting::getKey).toList()));
+    }
+
+    /** Returns whether {@code key} is accepted but not stored: a list of throttled replicas, or a setting that Kafka 4 has removed. */
+    public static boolean isDiscarded(String key) {
+        return switch (key.strip()) {
+            case "leader.replication.throttled.replicas",
+                    "follower.replication.throttled.replicas",
+                    "message.format.version",
+                    "message.timestamp.difference.max.ms" -> true;
+            default -> false;
+        };
     }
 
     public String getKey() {
         return key;
     }
 
+    /** Returns Kafka's name of the cluster-wide default. */
+    public String getClusterKey() {
+        return clusterKey;
+    }
+
     public String getDefaultValue() {
         return defaultValue;
     }
 
+    public SettingType.Kind getKind() {
+        return type.kind();
+    }
+
+    public String getDescription() {
+        return description;
+    }
+
+    /** Returns whether a broker of release 0.1.0 would disregard another value than the default. */
+    public boolean needsFeatureVersion2() {
+        return this == MESSAGE_TIMESTAMP_TYPE
+                || this == MESSAGE_TIMESTAMP_BEFORE_MAX_MS
+                || this == MAX_DECOMPRESSED_MESSAGE_BYTES;
+    }
+
     /** Returns the canonical form of {@code value}, or throws an {@link IllegalArgumentException} that names the cause. */
     public String normalizeValue(String value) {
-        String stripped = value.strip();
-        if (!choices.isEmpty()) {
-            return choices.stream()
-                    .filter(stripped::equalsIgnoreCase)
-                    .findFirst()
-                    .orElseThrow(() -> createValueError(value, String.join(" or ", choices)));
-        }
-        String expected = "an integer from " + minimum + " to " + maximum;
-        try {
-            long number = Long.parseLong(stripped);
-            if (number < minimum || number > maximum) {
-                throw createValueError(value, expected);
-            }
-            return Long.toString(number);
-        } catch (NumberFormatException e) {
-            throw createValueError(value, expected);
-        }
-    }
-
-    private IllegalArgumentException createValueError(String value, String expected) {
-        return new IllegalArgumentException(
-                key + "='" + abbreviateText(value) + "' is invalid: expected " + expected + ". " + description);
-    }
-
-    private static String abbreviateText(String text) {
-        return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+        return type.normalizeValue(key, value, description);
     }
 }

@@ -15,12 +15,12 @@ class TopicSettingTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "segment.ms",
-                "segment.bytes",
-                "flush.ms",
-                "delete.retention.ms",
-                "local.retention.ms",
-                "local.retention.bytes",
+                "log.roll.ms",
+                "segment.hours",
+                "flush.bytes",
+                "offsets.retention.ms",
+                "remote.retention.ms",
+                "remote.retention.bytes",
                 "retention.mb",
                 "retention.s",
                 "retention.hours",

@@ -283,7 +283,8 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
             }
             stateMachine.deliverEvents();
             proposals
-                    .submitNextProposal(node, stateMachine.getActiveTerm(), stateMachine.getBytesSinceSnapshot())
+                    .submitNextProposal(
+                            node, stateMachine.getActiveTerm(), stateMachine.isSnapshotDue(loop.getMonotonicMs()))
                     .ifPresent(this::awaitAcceptance);
         } while (!tasks.isEmpty());
         draining = false;

@@ -41,7 +41,7 @@ final class ProposalQueue {
     }
 
     /** Passes one proposal to {@code node}, which is active in {@code term} unless that is -1. */
-    Optional<CompletableFuture<?>> submitNextProposal(RaftNodeImpl node, int term, long bytesSinceSnapshot) {
+    Optional<CompletableFuture<?>> submitNextProposal(RaftNodeImpl node, int term, boolean snapshotDue) {
         switchActivation(term);
         if (term < 0) {
             return Optional.empty();
@@ -55,7 +55,7 @@ final class ProposalQueue {
         if (hasRoom && !entries.isEmpty()) {
             return Optional.of(node.replicate(entries.remove()));
         }
-        if (hasRoom && isPaddingNeeded(state.log(), bytesSinceSnapshot)) {
+        if (hasRoom && snapshotDue && isPaddingNeeded(state.log())) {
             return Optional.of(node.replicate(RaftModels.NO_OPERATION));
         }
         if (confirmations.isEmpty() || queryInProgress) {
@@ -75,9 +75,8 @@ final class ProposalQueue {
      * MicroRaft keeps its log in memory and takes snapshots at multiples of an entry count. A snapshot at another index
      * can corrupt its ring buffer, so the leader bounds the memory by padding the log up to the next multiple.
      */
-    private boolean isPaddingNeeded(RaftLog log, long bytesSinceSnapshot) {
-        return bytesSinceSnapshot >= settings.snapshotIntervalBytes()
-                && log.lastLogOrSnapshotIndex() < log.snapshotIndex() + settings.snapshotIntervalEntries();
+    private boolean isPaddingNeeded(RaftLog log) {
+        return log.lastLogOrSnapshotIndex() < log.snapshotIndex() + settings.snapshotIntervalEntries();
     }
 
     private void switchActivation(int term) {

@@ -26,13 +26,14 @@ final class StateMachineAdapter implements StateMachine {
     private final Supplier<RaftState> stateSource;
 
     private final long storedSnapshotIndex;
+    private final SnapshotPolicy snapshotPolicy;
     private final Metrics.Counter activationCounter;
     private final Metrics.Counter installCounter;
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
     private int fenceTerm;
     private int queuedActiveTerm = INACTIVE;
     private int activeTerm = INACTIVE;
-    private long bytesSinceSnapshot;
+
     private boolean caughtUp;
 
     StateMachineAdapter(VoterContext context, Supplier<RaftState> stateSource, long storedSnapshotIndex) {
@@ -40,6 +41,7 @@ final class StateMachineAdapter implements StateMachine {
         this.store = context.store();
         this.stateSource = stateSource;
         memberships = context.memberships();
+        snapshotPolicy = new SnapshotPolicy(context.config().settings());
         fenceTerm = context.guard().getFenceTerm();
         this.storedSnapshotIndex = storedSnapshotIndex;
         Metrics metrics = context.runtime().metrics();
@@ -59,8 +61,8 @@ final class StateMachineAdapter implements StateMachine {
         return activeTerm;
     }
 
-    long getBytesSinceSnapshot() {
-        return bytesSinceSnapshot;
+    boolean isSnapshotDue(long nowMs) {
+        return snapshotPolicy.isSnapshotDue(nowMs);
     }
 
     boolean isCaughtUp() {
@@ -83,7 +85,7 @@ final class StateMachineAdapter implements StateMachine {
         RaftState state = stateSource.get();
         int entryTerm = state.log().getLogEntry(commitIndex).getTerm();
         if (operation instanceof ByteBuffer payload) {
-            bytesSinceSnapshot += payload.remaining();
+            snapshotPolicy.recordEntry(payload.remaining());
             events.add(() -> listener.applyEntry(commitIndex, payload.slice()));
             if (entryTerm >= fenceTerm) {
                 events.add(listener::handleNewEntry);
@@ -109,12 +111,13 @@ final class StateMachineAdapter implements StateMachine {
         Membership storedMembership = memberships.toStoredForm(membership);
         List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices(membership);
         slices.forEach(chunkConsumer);
-        bytesSinceSnapshot = 0;
+        snapshotPolicy.recordSnapshot();
         events.add(() -> {
             Supplier<ByteBuffer> serializer = listener.captureSnapshot();
-            store.persistLocalSnapshot(
-                    () -> new Snapshot(position, serializer.get(), storedMembership),
-                    snapshot -> SnapshotSlice.fillSlices(slices, snapshot.bytes()));
+            store.persistLocalSnapshot(() -> new Snapshot(position, serializer.get(), storedMembership), snapshot -> {
+                snapshotPolicy.recordSnapshotSize(snapshot.bytes().remaining());
+                SnapshotSlice.fillSlices(slices, snapshot.bytes());
+            });
         });
     }
 
@@ -125,7 +128,8 @@ final class StateMachineAdapter implements StateMachine {
         List<SnapshotSlice> slices =
                 chunks.stream().map(SnapshotSlice.class::cast).toList();
         ByteBuffer bytes = SnapshotSlice.joinSlices(slices);
-        bytesSinceSnapshot = 0;
+        snapshotPolicy.recordSnapshot();
+        snapshotPolicy.recordSnapshotSize(bytes.remaining());
         if (commitIndex > storedSnapshotIndex) {
             installCounter.increment();
             Snapshot snapshot = new Snapshot(

@@ -21,6 +21,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParserFuzzTest {
     private static final QuorumConfig CONFIG = new QuorumConfig(
@@ -56,13 +58,15 @@ class ParserFuzzTest {
     @Test
     void roundTripsEveryRaftMessage() {
         for (PeerMessage message : RAFT_MESSAGES) {
-            assertThat(converter.toPeerMessage(decodeMessage(encodeMessage(message)), 5))
+            assertThat(converter.toPeerMessage(
+                            decodeMessage(encodeMessage(message, FeatureVersion.LATEST), FeatureVersion.LATEST), 5))
                     .isEqualTo(message);
         }
     }
 
-    @Test
-    void rejectsMutatedMessagesOnlyAsMalformed() {
+    @ParameterizedTest(name = "version={0}")
+    @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.LATEST})
+    void rejectsMutatedMessagesOnlyAsMalformed(int version) {
         RandomGenerator random = new SplittableRandom(1);
         List<PeerMessage> messages = new ArrayList<>(RAFT_MESSAGES);
         messages.add(new PeerMessage.Hello(List.of(1, 2, 3), new Endpoint("a", 1)));
@@ -77,7 +81,9 @@ class ParserFuzzTest {
         int rejectedCount = 0;
         for (int iteration = 0; iteration < 50_000; iteration++) {
             try {
-                decodeMessage(mutateBytes(encodeMessage(messages.get(random.nextInt(messages.size()))), random));
+                decodeMessage(
+                        mutateBytes(encodeMessage(messages.get(random.nextInt(messages.size())), version), random),
+                        version);
             } catch (MalformedDataException e) {
                 rejectedCount++;
             }
@@ -127,14 +133,13 @@ class ParserFuzzTest {
                 .hasMessageContaining("formatVersion=" + (FeatureVersion.LATEST + 1));
     }
 
-    private RaftMessage decodeMessage(ByteBuffer bytes) {
+    private RaftMessage decodeMessage(ByteBuffer bytes, int version) {
         return converter.toRaftMessage(
-                new VoterId(2),
-                Envelope.decodeCopy(bytes, FeatureVersion.LATEST).message());
+                new VoterId(2), Envelope.decodeCopy(bytes, version).message());
     }
 
-    private static ByteBuffer encodeMessage(PeerMessage message) {
-        return Envelope.CODEC.encode(new Envelope(1, 2, 3, 4, message), FeatureVersion.LATEST);
+    private static ByteBuffer encodeMessage(PeerMessage message, int version) {
+        return Envelope.CODEC.encode(new Envelope(1, 2, 3, 4, message), version);
     }
 
     private static List<FileRecord.Entry> createEntries(int count) {

@@ -51,6 +51,22 @@ class ReplicationTest {
     }
 
     @Test
+    void compactsLogOnceABurstHasEnded() {
+        TestQuorum quorum = new TestQuorum(1, 3, RaftSettings.DEFAULTS, 8);
+        quorum.startStoppedVoters();
+        for (int step = 0; step < 6; step++) {
+            quorum.commitEntries(1, MIB / 2);
+            quorum.getSimulation().runForMs(3_000);
+        }
+        assertThat(quorum.getNode(1).getDisk().getUsedBytes()).isGreaterThan(3 * MIB);
+
+        quorum.getSimulation().runForMs(8_000);
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            assertThat(quorum.getNode(nodeId).getDisk().getUsedBytes()).isLessThan(1_000);
+        }
+    }
+
+    @Test
     void compactsLogAfterFewLargeEntries() {
         TestQuorum quorum = new TestQuorum(1, 3, new RaftSettings(100, 4, 4096, MIB, MIB, Set.of()), 8);
         quorum.startStoppedVoters();

@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.replication.AppendResult.Status;
+import io.epochlog.storage.cache.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +58,10 @@ final class AcknowledgementQueue {
         private @Nullable Node top;
         private int nodeCount;
 
+        void prefetchNode() {
+            Prefetch.loadObject(top);
+        }
+
         private Node acquireNode() {
             Node node = top;
             if (node == null) {
@@ -93,6 +98,11 @@ final class AcknowledgementQueue {
 
     boolean hasAnswerDue(long highWatermark) {
         return first != null && first.requiredOffset <= highWatermark;
+    }
+
+    /** Loads the first node at {@code depth} 0, and else its callback. */
+    void prefetchFirstNode(int depth) {
+        Prefetch.loadObject(depth == 0 || first == null ? first : first.callback);
     }
 
     /** Adds a node, whose result the caller sets. */

@@ -1,22 +1,25 @@
 package io.epochlog.replication;
 
-import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.replication.SequencePolicy.Decision;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
+import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.SequenceCheck;
+import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's batches from arrival to acknowledgement: admission (R4), deduplication (P4) and commit (R5). */
 final class AppendQueue {
-    private static final long HAND_OVER_INTERVAL_MS = 500;
 
     /** A batch that is neither committed nor refused by then gets a retriable error. */
     private static final long APPEND_TIMEOUT_MS = 4_000;
@@ -30,7 +33,6 @@ final class AppendQueue {
     private final ComparisonQueue comparisons;
     private boolean loadingProducer;
     private long commitLatencyMs;
-    private long nextHandOverMs = Long.MIN_VALUE;
 
     AppendQueue(LeaderSet leaderSet, Leader leader) {
         this.leaderSet = leaderSet;
@@ -52,6 +54,19 @@ final class AppendQueue {
         return commitLatencyMs;
     }
 
+    void addWorkingSet(List<Object> objects, LogAccess access) {
+        Collections.addAll(objects, this, acknowledgements);
+        if (access == LogAccess.APPEND) {
+            objects.add(waitingBatches);
+            policy.addWorkingSet(objects);
+            comparisons.addWorkingSet(objects);
+        }
+    }
+
+    void prefetchAcknowledgement(int depth) {
+        acknowledgements.prefetchFirstNode(depth);
+    }
+
     /**
      * Appends a batch that needs neither a wait nor a refusal, and keeps no reference to it. For any other batch it returns
      * false, and the caller uses {@link #submitBatch}.
@@ -59,6 +74,7 @@ final class AppendQueue {
     boolean appendIfReady(ByteBuffer batch, AppendCallback callback) {
         long producerId = BatchHeader.getProducerId(batch, batch.position());
         leader.getLog().prefetchAppend(producerId);
+        leaderSet.getAcknowledgementPool().prefetchNode();
         boolean nothingWaits = waitingBatches.isEmpty()
                 && !loadingProducer
                 && comparisons.isEmpty()
@@ -78,12 +94,20 @@ final class AppendQueue {
 
     /** Takes over the buffer of {@code batch}. */
     void submitBatch(ByteBuffer batch, long connectionId, AppendCallback callback) {
+        submitBatch(batch, connectionId, () -> true, callback);
+    }
+
+    void submitBatch(ByteBuffer batch, long connectionId, BooleanSupplier admission, AppendCallback callback) {
         if (!leader.isServing()) {
             callback.handleResult(Status.NOT_LEADER, -1, false);
             return;
         }
-        waitingBatches.add(
-                new WaitingBatch(batch, connectionId, callback, context.clock().getActiveMs(), null));
+        if (leader.usesLogAppendTime()) {
+            // The flag tells a comparison that stored headers do not bound the producer's timestamps.
+            BatchHeader.setLogAppendTime(batch, BatchHeader.getMaxTimestampMs(batch, batch.position()));
+        }
+        waitingBatches.add(new WaitingBatch(
+                batch, connectionId, admission, callback, context.clock().getActiveMs(), null));
         if (leaderSet.hasBackloggedQueues()) {
             // Queues are served in order; otherwise new batches would use all capacity, and the waiting ones would time
             // out.
@@ -93,6 +117,27 @@ final class AppendQueue {
         }
     }
 
+    /** Markers are small, and few per admitted batch, so they need not wait for a backlog. */
+    void appendMarker(long producerId, int producerEpoch, boolean committed, AppendCallback callback) {
+        if (!leader.isServing()
+                || !leader.isStarted()
+                || !leader.hasEnoughReplicas()
+                || !context.medianClock().isReady()
+                || context.store().isReserveExhausted()) {
+            callback.handleResult(Status.NOT_ENOUGH_REPLICAS, -1, false);
+            return;
+        }
+        long nowMs = context.clock().getActiveMs();
+        leader.fillOffsetGap();
+        long offset = leader.getLog().getLogEndOffset();
+        writeBatch(
+                TransactionBatches.createMarker(producerId, producerEpoch, committed, context.getAppendTimeMs()),
+                nowMs);
+        acknowledgements
+                .addNode(callback, BatchHeader.NO_PRODUCER_ID, offset + 1, nowMs)
+                .setResult(Status.COMMITTED, offset, false);
+    }
+
     /** Appends or refuses batches in arrival order, until one has to wait. */
     void processWaiting() {
         while (!waitingBatches.isEmpty() && leader.isStarted() && !loadingProducer) {
@@ -100,7 +145,7 @@ final class AppendQueue {
                 // A checkpoint that lacks space does not end the backlog, and the controller does not fail a full
                 // broker.
                 if (context.store().isDiskFull()) {
-                    requestHandOver();
+                    leader.reportFullDisk();
                 }
                 leaderSet.awaitDisk(this);
                 return;
@@ -123,6 +168,9 @@ final class AppendQueue {
         long highWatermark = leader.getLog().getHighWatermark();
         if (acknowledgements.hasAnswerDue(highWatermark)) {
             commitLatencyMs = context.clock().getActiveMs() - acknowledgements.getOldestArrivalMs();
+            if (context.metrics().commitSampler.selectEvent()) {
+                context.metrics().commitSampler.recordNanos(TimeUnit.MILLISECONDS.toNanos(commitLatencyMs));
+            }
             acknowledgements.answerCommitted(highWatermark);
         }
     }
@@ -140,8 +188,8 @@ final class AppendQueue {
         if (!leader.hasEnoughReplicas() || oldestArrivalMs < minArrivalMs) {
             failAll(Status.NOT_ENOUGH_REPLICAS, Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
         }
-        for (WaitingBatch batch : comparisons.removeArrivedBefore(minArrivalMs)) {
-            refuseUndecided(batch);
+        if (!comparisons.isEmpty()) {
+            comparisons.removeArrivedBefore(minArrivalMs).forEach(this::refuseUndecided);
         }
     }
 
@@ -181,7 +229,7 @@ final class AppendQueue {
     }
 
     private void processBatch(WaitingBatch waiting, SequenceCheck check) {
-        if (!leader.hasEnoughReplicas()) {
+        if (!leader.hasEnoughReplicas() || !waiting.admission().getAsBoolean()) {
             refuseUndecided(waiting);
             return;
         }
@@ -212,7 +260,7 @@ final class AppendQueue {
 
     private void appendBatch(WaitingBatch waiting, BatchMatch.@Nullable StoredPrefix prefix) {
         if (!leader.hasDiskSpace()) {
-            requestHandOver();
+            leader.reportFullDisk();
             waiting.sendRefusal(Status.DISK_FULL);
             return;
         }
@@ -230,21 +278,13 @@ final class AppendQueue {
 
     private void writeBatch(ByteBuffer batch, long nowMs) {
         PartitionLog log = leader.getLog();
+        if (leader.usesLogAppendTime()) {
+            BatchHeader.setLogAppendTime(batch, context.getAppendTimeMs());
+        }
         BatchHeader.assignPosition(batch, batch.position(), log.getLogEndOffset(), leader.getEpoch());
         log.append(batch, context.getAppendTimeMs());
         context.metrics().appendedRecords.add(BatchHeader.getOffsetCount(batch, batch.position()));
         leader.handleAppend(batch.remaining(), nowMs);
-    }
-
-    /** P5: asks for a leader whose disk has space. */
-    private void requestHandOver() {
-        long nowMs = context.clock().getActiveMs();
-        if (nowMs >= nextHandOverMs) {
-            nextHandOverMs = nowMs + HAND_OVER_INTERVAL_MS;
-            context.proposals()
-                    .sendOnce(
-                            new PartitionProposal.HandOver(leader.getLog().getPartitionId(), leader.getEpoch(), true));
-        }
     }
 
     private void awaitCommit(WaitingBatch waiting, long requiredOffset, AppendResult result) {

@@ -33,8 +33,18 @@ public record AppendResult(Status status, long baseOffset, boolean sequenceReuse
         UNSPLITTABLE,
         /** Refused before appending: the batch repeats no earlier one, and has a timestamp too far in the future. */
         TIMESTAMP_AHEAD,
+        /** Refused before appending: the batch repeats no earlier one, and has a record without a key in a compacted topic. */
+        MISSING_KEY,
+        /** Like {@code TIMESTAMP_AHEAD}, for a timestamp too far in the past. */
+        TIMESTAMP_BEHIND,
+        /** Like {@code TOO_LARGE}, for the decompressed size of one record. */
+        RECORD_TOO_LARGE,
         /** Refused before appending: the log may or may not hold the batch's records. */
         CONFLICT,
+        /** Refused before appending: the producer has no ongoing transaction that includes the partition. */
+        NO_TRANSACTION,
+        /** Refused before appending: the transactional ID is unknown, or has another producer ID. */
+        UNKNOWN_PRODUCER,
         /** Refused before appending. */
         DISK_FULL
     }

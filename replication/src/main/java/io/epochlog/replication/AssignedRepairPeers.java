@@ -21,11 +21,11 @@ public final class AssignedRepairPeers implements RepairPeers {
 
     private final NodeRuntime runtime;
     private final ControllerChannel controller;
-    private final LocalReplicas replicas;
+    private final ReplicaManager replicas;
 
     /** Also starts to answer the other brokers' requests from {@code localSource}. */
     public AssignedRepairPeers(
-            NodeRuntime runtime, ControllerChannel controller, LocalReplicas replicas, RepairSource localSource) {
+            NodeRuntime runtime, ControllerChannel controller, ReplicaManager replicas, RepairSource localSource) {
         this.runtime = runtime;
         this.controller = controller;
         this.replicas = replicas;
@@ -77,6 +77,14 @@ public final class AssignedRepairPeers implements RepairPeers {
                 && (leader.isEpochCommitted()
                         || lackingBrokerIds.stream().anyMatch(brokerId -> state.findIsrMember(brokerId) != null)
                         || (batchEpoch < state.lastForcedEpoch() && !lackingBrokerIds.isEmpty()));
+    }
+
+    @Override
+    public void handleLostBatch(PartitionId partitionId, long offset) {
+        Follower follower = replicas.findFollower(partitionId);
+        if (follower != null) {
+            follower.handleLostBatch(offset);
+        }
     }
 
     private static boolean isLive(@Nullable BrokerState broker) {

@@ -4,8 +4,10 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.SequenceCheck;
+import io.epochlog.storage.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,10 @@ final class ComparisonQueue {
         return batchesByProducerId.isEmpty();
     }
 
+    void addWorkingSet(List<Object> objects) {
+        Collections.addAll(objects, this, batchesByProducerId);
+    }
+
     /** Takes the batch, and returns true, if its producer has a comparison in progress. */
     boolean offerBatch(WaitingBatch batch) {
         List<WaitingBatch> batches = isEmpty() ? null : batchesByProducerId.get(batch.getProducerId());
@@ -45,7 +51,9 @@ final class ComparisonQueue {
     @Nullable
     BatchMatch startComparison(WaitingBatch batch, SequenceCheck check) {
         ByteBuffer bytes = batch.bytes().slice();
-        if (check instanceof SequenceCheck.Duplicate(long baseOffset) && baseOffset >= log.getLogStartOffset()) {
+        if (check instanceof SequenceCheck.Duplicate(long baseOffset)
+                && baseOffset >= log.getLogStartOffset()
+                && !precedesTransaction(bytes, baseOffset)) {
             // The usual retry after a failover is a byte-for-byte copy of a cached batch.
             long endOffset = baseOffset + BatchHeader.getOffsetCount(bytes, 0);
             ByteBuffer cached = log.readCached(baseOffset, endOffset, 0);
@@ -86,5 +94,11 @@ final class ComparisonQueue {
             }
         }
         return removed;
+    }
+
+    /** After a reuse of sequences, the open transaction can hold a later copy than the one at {@code offset}. */
+    private boolean precedesTransaction(ByteBuffer batch, long offset) {
+        TransactionRange open = log.getTransactions().findOpenTransaction(BatchHeader.getProducerId(batch, 0));
+        return open != null && offset < open.firstOffset();
     }
 }

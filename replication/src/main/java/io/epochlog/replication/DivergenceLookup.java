@@ -24,8 +24,9 @@ final class DivergenceLookup {
 
     private LogPosition lostLineageResult = LogPosition.EMPTY;
     private boolean forConsumer;
+    private boolean forLeader;
 
-    /** {@code callback} gets the end of the common prefix, with epoch -1 if there is none, or null if no controller answers. */
+    /** {@code callback} gets the end of the common prefix, with epoch -1 if there is none, or null if no controller answers or the history is unreadable. */
     DivergenceLookup(ReplicationContext context, PartitionLog log, Consumer<@Nullable LogPosition> callback) {
         this.context = context;
         this.log = log;
@@ -43,13 +44,29 @@ final class DivergenceLookup {
 
     /** R16: if the lineage is lost, any record of a log that is about to be deleted may be a forced election's last copy. */
     void startForDeletion(int epoch, int lastForcedEpoch) {
-        long startOffset = log.getLogStartOffset();
-        lostLineageResult = new LogPosition(log.getEpochHistory().findEpochAt(startOffset), startOffset);
-        lostLineageEpoch = lostLineageResult.epoch() < lastForcedEpoch ? getFirstEpochOfGeneration() : 0;
+        runWithHistory(() -> {
+            long startOffset = log.getLogStartOffset();
+            lostLineageResult = new LogPosition(log.getEpochHistory().findEpochAt(startOffset), startOffset);
+            lostLineageEpoch = lostLineageResult.epoch() < lastForcedEpoch ? getFirstEpochOfGeneration() : 0;
+            start(epoch);
+        });
+    }
+
+    /** R16: {@code epoch} and its ancestors have started, so a recovery has lost the lineage of one that has none. */
+    void startForLeader(int epoch) {
+        forLeader = true;
         start(epoch);
     }
 
     void start(int epoch) {
+        runWithHistory(() -> searchHistory(epoch));
+    }
+
+    private void runWithHistory(Runnable step) {
+        log.runWithEpochHistory(step, () -> callback.accept(null));
+    }
+
+    private void searchHistory(int epoch) {
         LogPosition epochEnd = findEpochEnd(epoch);
         if (epochEnd.epoch() == epoch) {
             callback.accept(epochEnd);
@@ -65,9 +82,9 @@ final class DivergenceLookup {
         context.controller()
                 .sendRequest(new ControllerRequest.GetLineage(log.getPartitionId(), epoch), 1_000, reply -> {
                     if (reply instanceof ControllerReply.Lineage(List<LineageEntry> entries)) {
-                        searchLineage(epoch, entries);
+                        runWithHistory(() -> searchLineage(epoch, entries));
                     } else if (reply instanceof ControllerReply.PrunedLineage(int pinnedEpoch)) {
-                        handlePrunedLineage(epoch, pinnedEpoch);
+                        runWithHistory(() -> handlePrunedLineage(epoch, pinnedEpoch, false));
                     } else {
                         callback.accept(null);
                     }
@@ -77,6 +94,10 @@ final class DivergenceLookup {
     private void searchLineage(int epoch, List<LineageEntry> entries) {
         if (epoch >= 0 && epoch < lostLineageEpoch && entries.isEmpty()) {
             callback.accept(lostLineageResult);
+            return;
+        }
+        if (isLeaderLineageLost(epoch, entries)) {
+            handlePrunedLineage(epoch, -1, true);
             return;
         }
         if (entries.isEmpty()) {
@@ -98,6 +119,10 @@ final class DivergenceLookup {
         requestLineage(entries.getLast().parentEpoch());
     }
 
+    private boolean isLeaderLineageLost(int epoch, List<LineageEntry> entries) {
+        return forLeader && epoch >= 0 && entries.isEmpty();
+    }
+
     /**
      * What a consumer read of {@code epoch} has either expired below the history's start, or was removed at a later gap. The lower
      * of the two offsets is therefore below its position only if it has diverged, and is then exact. A log that leaves a lineage
@@ -117,7 +142,7 @@ final class DivergenceLookup {
         }
     }
 
-    private void handlePrunedLineage(int epoch, int pinnedEpoch) {
+    private void handlePrunedLineage(int epoch, int pinnedEpoch, boolean lineageLost) {
         context.metrics().prunedEpochLookups.increment();
         PartitionState state = findState();
         if (state == null) {
@@ -130,9 +155,12 @@ final class DivergenceLookup {
             // consumer's too.
             completeWithEpochEnd(epoch);
         } else {
-            // An uncommitted tail can conflict with records that consumers have read, but only if the log is about to
-            // lead.
-            long limitOffset = state.replicas().contains(context.identity().brokerId())
+            // An uncommitted tail can conflict with records that consumers have read, but only if an operator
+            // forces this log to lead. An elected log holds the committed records, also above its high watermark.
+            boolean forced = state.lastStart() == null
+                    || state.lastForcedEpoch() > state.lastStart().epoch();
+            long limitOffset = (forced || lineageLost)
+                            && state.replicas().contains(context.identity().brokerId())
                     ? log.getHighWatermark()
                     : log.getLogEndOffset();
             completeWithUnremovedEnd(PrunedEpochs.findUnremovedEnd(log, state, limitOffset), pinnedEpoch);

@@ -8,10 +8,16 @@ import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.EpochsNotLoadedException;
+import io.epochlog.storage.FillerBatches;
+import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.RepairSource;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,18 +25,21 @@ import org.slf4j.LoggerFactory;
  * A partition's follower in one epoch. It first truncates to the prefix that it shares with the leader (R6, R9), and only
  * then fetches. Confined to the state thread.
  */
-final class Follower implements Role {
+final class Follower extends PrefetchBatch.Target implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final Phase FETCHING = new Fetching();
 
     private final ReplicationContext context;
     private final FollowerSession session;
-    private final int handle;
+    private int handle;
     private final Replica replica;
     private final PartitionLog log;
     private final PartitionState state;
     private Phase phase;
     private long leaderLogStartOffset;
+
+    /** Null unless this log or the leader's is compacted. */
+    private @Nullable FollowerCompaction compaction;
 
     Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
         this.context = context;
@@ -39,6 +48,7 @@ final class Follower implements Role {
         this.replica = replica;
         this.state = state;
         log = replica.getLog();
+        setWorkingSet(log.listWorkingSet(LogAccess.APPEND));
         phase = createSearch();
     }
 
@@ -50,6 +60,9 @@ final class Follower implements Role {
     @Override
     public void close(int knownEpoch) {
         phase = new Closed();
+        if (compaction != null) {
+            compaction.forgetLeaderState();
+        }
         session.removeFollower(handle, knownEpoch);
     }
 
@@ -63,8 +76,31 @@ final class Follower implements Role {
             lookups.add(new FollowerMessage.EpochLookup(
                     handle, log.getPartitionId(), getEpoch(), search.listLookupEpochs()));
         } else if (phase instanceof Fetching) {
+            if (compaction != null || !log.getCompaction().getState().equals(CompactionState.NONE)) {
+                getOrCreateCompaction().forgetLeaderState();
+            }
             starts.add(new FollowerMessage.FetchStart(handle, log.getPartitionId(), getEpoch(), log.getEndPosition()));
         }
+    }
+
+    /** Runs {@code step}, which handles a message from the leader. While its old epochs are being read, the follower sends no request. */
+    void runWithEpochHistory(Runnable step) {
+        Phase stepPhase = phase;
+        try {
+            step.run();
+        } catch (EpochsNotLoadedException e) {
+            phase = new LoadingEpochs();
+            repeatStep(stepPhase, step);
+        }
+    }
+
+    private void repeatStep(Phase stepPhase, Runnable step) {
+        SessionSteps.runWithEpochHistory(
+                context.getLoop(), log, () -> phase instanceof LoadingEpochs, session::disconnect, () -> {
+                    log.getEpochHistory().checkLoaded();
+                    phase = stepPhase;
+                    step.run();
+                });
     }
 
     void handleAnswer(List<LogPosition> epochEnds) {
@@ -101,6 +137,16 @@ final class Follower implements Role {
             throw createPhaseError("records");
         }
         DeletionValidator.validateBounds(entry);
+        if (compaction != null && !compaction.hasLeaderState()) {
+            compaction.handleLeaderState(CompactionState.NONE);
+            if (!(phase instanceof Fetching)) {
+                return;
+            }
+        }
+        // No commit waits for a log that ends below the high watermark, so it can pause.
+        if (log.getLogEndOffset() < entry.getHighWatermark() && log.canRestoreSegments() && tryRestoreSegments()) {
+            return;
+        }
         for (int index = 0; index < entry.getStartedEpochs().size(); index++) {
             int epoch = entry.getStartedEpochs().get(index);
             if (epoch <= log.getEpochHistory().getLastEpoch() || epoch > getEpoch()) {
@@ -114,10 +160,65 @@ final class Follower implements Role {
             ReplicatedBatches.validateBatches(
                     batches, log.getEpochHistory().getLastEpoch(), log.getLogEndOffset(), session.getBatchChecksum());
             log.append(batches, entry.getAppendTimeMs() > 0 ? entry.getAppendTimeMs() : context.getAppendTimeMs());
+            // A reassignment has its own throttle, and can involve every broker for days.
+            if (entry.getHighWatermark() > log.getLogEndOffset()
+                    && state.targetReplicas().isEmpty()) {
+                session.getRebuildReporter().recordProgress();
+            }
         }
         log.advanceHighWatermark(Math.min(entry.getHighWatermark(), log.getLogEndOffset()));
         leaderLogStartOffset = entry.getLogStartOffset();
         applyLeaderLogStart();
+    }
+
+    void handleCompactionState(CompactionState leaderState) {
+        if (phase instanceof Fetching) {
+            getOrCreateCompaction().handleLeaderState(leaderState);
+        }
+    }
+
+    Runnable createCompactionReport(CompactionState ownState) {
+        return session.prepareMessage(new FollowerMessage.CompactionReport(handle, ownState));
+    }
+
+    /** Ends the fetch for a rewrite of the log, and returns the completion callback, which starts the next. */
+    Runnable interruptFetch() {
+        handle = session.replaceHandle(handle, getEpoch());
+        return beginRewrite();
+    }
+
+    private FollowerCompaction getOrCreateCompaction() {
+        if (compaction == null) {
+            compaction = new FollowerCompaction(context, this, log);
+        }
+        return compaction;
+    }
+
+    /** Ends the fetch, and begins a new search once the segments that match the leader's log are restored. */
+    private boolean tryRestoreSegments() {
+        RepairSource source = findLeaderSource();
+        if (source == null) {
+            return false;
+        }
+        phase = new Restoring();
+        handle = session.replaceHandle(handle, getEpoch());
+        log.restoreSegments(source, getEpoch(), () -> !(phase instanceof Restoring), () -> {
+            if (phase instanceof Restoring) {
+                phase = createSearch();
+                session.sendRequest(this);
+            }
+        });
+        return true;
+    }
+
+    private @Nullable RepairSource findLeaderSource() {
+        BrokerState leader = context.controller().getImage().findBroker(session.getLeaderId());
+        return leader == null
+                ? null
+                : new RemoteRepairSource(
+                        context.runtime(),
+                        session.getLeaderId(),
+                        leader.profile().peerEndpoint());
     }
 
     /** The leader's log start can arrive before the metadata that allows it. */
@@ -132,6 +233,17 @@ final class Follower implements Role {
     private void applyLeaderLogStart() {
         if (leaderLogStartOffset > log.getLogStartOffset()) {
             log.advanceLogStart(Math.min(leaderLogStartOffset, Math.min(log.getHighWatermark(), getLogStartLimit())));
+        }
+    }
+
+    /**
+     * Feature version 1 does not record that a topic had a retention limit, so a follower that missed an expiry keeps records
+     * that no replica can repair. Deletion evidence: the leader has deleted the lost batch at {@code offset}, and no other
+     * replica has it either, which a wrong log start of the leader could not cause.
+     */
+    void handleLostBatch(long offset) {
+        if (phase instanceof Fetching && offset >= log.getLogStartOffset() && offset < leaderLogStartOffset) {
+            log.advanceLogStart(Math.min(leaderLogStartOffset, log.getHighWatermark()));
         }
     }
 
@@ -157,8 +269,8 @@ final class Follower implements Role {
 
     /** After a failure the follower fetches again, and the leader offers its current snapshot. */
     private void downloadSnapshot(LogSnapshot snapshot) {
-        BrokerState leader = context.controller().getImage().findBroker(session.getLeaderId());
-        if (leader == null) {
+        RepairSource source = findLeaderSource();
+        if (source == null) {
             beginFetching();
             return;
         }
@@ -166,20 +278,13 @@ final class Follower implements Role {
         // On a full disk, the records that the leader has deleted may occupy the space that the copy needs.
         leaderLogStartOffset = snapshot.offset();
         applyLeaderLogStart();
-        log.downloadSnapshot(
-                snapshot,
-                new RemoteRepairSource(
-                        context.runtime(),
-                        session.getLeaderId(),
-                        leader.profile().peerEndpoint()),
-                () -> !(phase instanceof Downloading),
-                downloaded -> {
-                    if (downloaded != null) {
-                        installSnapshot(downloaded);
-                    } else if (phase instanceof Downloading) {
-                        beginFetching();
-                    }
-                });
+        log.downloadSnapshot(snapshot, source, () -> !(phase instanceof Downloading), downloaded -> {
+            if (downloaded != null) {
+                installSnapshot(downloaded);
+            } else if (phase instanceof Downloading) {
+                beginFetching();
+            }
+        });
     }
 
     private void installSnapshot(LogSnapshot snapshot) {
@@ -194,7 +299,7 @@ final class Follower implements Role {
                         < snapshot.history().getFirst().epoch();
         context.metrics().prunedEpochLookups.add(pruned ? 1 : 0);
         return log.getLogEndOffset() > getLogStartLimit()
-                || (pruned && state.requiresQuarantine(log.getEpochHistory().findEpochAt(log.getLogStartOffset())));
+                || (pruned && state.requiresQuarantine(log.getEpochHistory().findMinEpochAt(log.getLogStartOffset())));
     }
 
     private Searching createSearch() {
@@ -208,7 +313,9 @@ final class Follower implements Role {
             return false;
         }
         ByteBuffer batch = log.readCached(offset, log.getLogEndOffset(), 0);
-        return batch != null && BatchHeader.getBaseOffset(batch, batch.position()) != offset;
+        return batch != null
+                && !FillerBatches.isFiller(batch, batch.position())
+                && BatchHeader.getBaseOffset(batch, batch.position()) != offset;
     }
 
     /**
@@ -273,6 +380,10 @@ final class Follower implements Role {
     private record Searching(TruncationSearch search) implements Phase {}
 
     private record Downloading() implements Phase {}
+
+    private record Restoring() implements Phase {}
+
+    private record LoadingEpochs() implements Phase {}
 
     private record Rewriting() implements Phase {}
 

@@ -134,7 +134,7 @@ final class FollowerProgress {
     /**
      * Returns whether the follower is silent or too far behind. One that promptly syncs what it receives is only limiting
      * the rate, as under overload, and gets longer: without it the leader would accept still more. If {@code
-     * leaderOverloaded}, any sync within {@code timeoutMs} counts as prompt, because the leader's own disk is saturated too.
+     * leaderOverloaded}, any sync within {@code timeoutMs} counts as prompt, because the leader's own disk or network is saturated too.
      */
     boolean isStalled(long nowMs, long timeoutMs, boolean leaderOverloaded) {
         long lagMs = getLagMs(nowMs);

@@ -17,6 +17,7 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.CompactionState;
 import io.epochlog.storage.LogSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -27,7 +28,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,9 @@ final class FollowerSession {
     private final Int2ObjectMap<Follower> followers = new Int2ObjectLinkedOpenHashMap<>();
     private final PacedTask fetchTask;
     private final CRC32C batchChecksum = new CRC32C();
+    private final PrefetchBatch prefetchBatch = new PrefetchBatch();
     private final IntSupplier sessionCount;
+    private final RebuildReporter rebuildReporter;
     private @Nullable Link link;
     private int nextHandle;
     private long closeMs;
@@ -53,7 +55,12 @@ final class FollowerSession {
     /** Whether the leader has closed the connection since it was last heard. */
     private boolean closedByLeader;
 
-    FollowerSession(ReplicationContext context, BrokerIncarnation leader, IntSupplier sessionCount) {
+    FollowerSession(
+            ReplicationContext context,
+            BrokerIncarnation leader,
+            IntSupplier sessionCount,
+            RebuildReporter rebuildReporter) {
+        this.rebuildReporter = rebuildReporter;
         this.sessionCount = sessionCount;
         this.context = context;
         this.leader = leader;
@@ -63,6 +70,10 @@ final class FollowerSession {
 
     int getLeaderId() {
         return leader.brokerId();
+    }
+
+    RebuildReporter getRebuildReporter() {
+        return rebuildReporter;
     }
 
     long getLastContactMs() {
@@ -100,6 +111,14 @@ final class FollowerSession {
         }
     }
 
+    /** Ends the fetch of {@code handle}, so that its entries in flight are ignored, and returns its follower's new handle. */
+    int replaceHandle(int handle, int knownEpoch) {
+        Follower follower = followers.get(handle);
+        removeFollower(handle, knownEpoch);
+        followers.put(nextHandle, follower);
+        return nextHandle++;
+    }
+
     /** Has the next fetch carry the follower's lookup or fetch start. */
     void sendRequest(Follower follower) {
         if (link != null) {
@@ -120,6 +139,22 @@ final class FollowerSession {
             link.fetchDue = true;
             sendFetch();
         }
+    }
+
+    void reportWarmUp() {
+        if (link != null && link.responseCount > 0 && link.connection.getProtocolVersion() >= FeatureVersion.V2) {
+            link.connection.sendMessage(FollowerMessage.CODEC, new FollowerMessage.WarmingUp());
+        }
+    }
+
+    /** Returns a task that sends {@code message} if the current connection is still open. */
+    Runnable prepareMessage(FollowerMessage message) {
+        Link target = link;
+        return () -> {
+            if (target != null && target.equals(link)) {
+                target.connection.sendMessage(FollowerMessage.CODEC, message);
+            }
+        };
     }
 
     void disconnect() {
@@ -197,6 +232,12 @@ final class FollowerSession {
                 case LeaderMessage.Response _ -> throw new IllegalStateException("a Response was not decoded in place");
                 case LeaderMessage.Clock(ClockReading reading) -> clockExchange.handleReading(reading);
                 case LeaderMessage.SnapshotPart part -> handleSnapshotPart(part);
+                case LeaderMessage.Compaction(int handle, CompactionState state) -> {
+                    Follower follower = followers.get(handle);
+                    if (follower != null) {
+                        follower.handleCompactionState(state);
+                    }
+                }
                 case LeaderMessage.BatchPart part -> handleBatchPart(part);
             }
         }
@@ -227,11 +268,12 @@ final class FollowerSession {
             for (LeaderMessage.EpochAnswer answer : response.getAnswers()) {
                 Follower follower = followers.get(answer.handle());
                 if (follower != null) {
-                    follower.handleAnswer(answer.epochEnds());
+                    follower.runWithEpochHistory(() -> follower.handleAnswer(answer.epochEnds()));
                 }
             }
-            visitEntries(Follower::prefetchEntry);
-            visitEntries(Follower::handleEntry);
+            for (int index = 0; index < response.getEntryCount(); index += PrefetchBatch.MAX_TARGET_COUNT) {
+                handleEntries(index, Math.min(response.getEntryCount(), index + PrefetchBatch.MAX_TARGET_COUNT));
+            }
             acknowledgeWhenDurable(++responseCount, response.getLiveBytes(), response.getCatchUpBytes());
             if (response.getProbeSequence() != probeSequence) {
                 probeSequence = response.getProbeSequence();
@@ -240,14 +282,34 @@ final class FollowerSession {
             }
         }
 
-        private void visitEntries(BiConsumer<Follower, PartitionEntry> visitor) {
-            for (int index = 0; index < response.getEntryCount(); index++) {
-                PartitionEntry entry = response.getEntry(index);
-                Follower follower = followers.get(entry.getHandle());
+        private void handleEntries(int firstIndex, int endIndex) {
+            prefetchEntries(firstIndex, endIndex);
+            for (int index = firstIndex; index < endIndex; index++) {
+                Follower follower = findFollower(index);
                 if (follower != null) {
-                    visitor.accept(follower, entry);
+                    follower.handleEntry(response.getEntry(index));
                 }
             }
+        }
+
+        private void prefetchEntries(int firstIndex, int endIndex) {
+            for (int index = firstIndex; index < endIndex; index++) {
+                Follower follower = findFollower(index);
+                if (follower != null) {
+                    prefetchBatch.addTarget(follower);
+                }
+            }
+            prefetchBatch.loadTargets(0);
+            for (int index = firstIndex; index < endIndex; index++) {
+                Follower follower = findFollower(index);
+                if (follower != null) {
+                    follower.prefetchEntry(response.getEntry(index));
+                }
+            }
+        }
+
+        private @Nullable Follower findFollower(int entryIndex) {
+            return followers.get(response.getEntry(entryIndex).getHandle());
         }
 
         /** R5: a response is acknowledged only once it is durable. */
@@ -286,7 +348,7 @@ final class FollowerSession {
                 snapshotBytes = new ByteArrayOutputStream(0);
                 Follower follower = followers.get(part.handle());
                 if (follower != null) {
-                    follower.handleSnapshot(snapshot);
+                    follower.runWithEpochHistory(() -> follower.handleSnapshot(snapshot));
                 }
             }
         }

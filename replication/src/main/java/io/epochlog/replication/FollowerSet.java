@@ -12,14 +12,19 @@ import java.util.Map;
 final class FollowerSet {
     private final ReplicationContext context;
     private final Map<BrokerIncarnation, FollowerSession> sessions = new LinkedHashMap<>();
+    private final RebuildReporter rebuildReporter;
+    private final WarmUpPeriod warmUp;
     private List<Runnable> electionWaiters = new ArrayList<>();
 
     FollowerSet(ReplicationContext context) {
         this.context = context;
+        rebuildReporter = new RebuildReporter(context);
+        warmUp = new WarmUpPeriod(context.clock().getActiveMs());
     }
 
     Follower addFollower(Replica replica, BrokerIncarnation leader, PartitionState state) {
-        return sessions.computeIfAbsent(leader, identity -> new FollowerSession(context, identity, sessions::size))
+        return sessions.computeIfAbsent(
+                        leader, identity -> new FollowerSession(context, identity, sessions::size, rebuildReporter))
                 .addFollower(replica, state);
     }
 
@@ -54,6 +59,12 @@ final class FollowerSet {
     }
 
     void handleTick() {
+        rebuildReporter.handleTick();
+        warmUp.recordTick(
+                context.clock().getActiveMs(), context.runtime().cpuSaturation().isSaturated());
+        if (warmUp.isInProgress()) {
+            sessions.values().forEach(FollowerSession::reportWarmUp);
+        }
         reviewElectionWaiters();
         for (Iterator<FollowerSession> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
             FollowerSession session = iterator.next();

@@ -8,7 +8,9 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** A leader's view of its ISR: the first ISR of the epoch (R3), later changes (R4) and the commit point (R5). */
@@ -87,6 +89,28 @@ final class InSyncSet {
         return commitOffset;
     }
 
+    /** Returns whether progress of the leader's own disk alone would raise {@link #computeCommitOffset}. */
+    boolean isLocalDiskBehind() {
+        long localOffset = getOffsetInEpoch(log.getDurablePosition());
+        for (int index = 0; index < followers.size(); index++) {
+            FollowerProgress follower = followers.get(index);
+            if (follower.isRequired() && getOffsetInEpoch(follower.getDurablePosition()) <= localOffset) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void addWorkingSet(List<Object> objects) {
+        Collections.addAll(objects, this, followers);
+        for (FollowerProgress follower : followers) {
+            Subscription subscription = follower.getSubscription();
+            if (subscription != null) {
+                Collections.addAll(objects, follower, subscription);
+            }
+        }
+    }
+
     /** Counts the leader and the recorded members that are alive and keeping up. */
     int countHealthyMembers() {
         int count = 1;
@@ -118,7 +142,8 @@ final class InSyncSet {
 
     /** Returns whether no timeout can expire until the next append, or the next change of a session or of the metadata. */
     boolean isSettled() {
-        for (FollowerProgress follower : followers) {
+        for (int index = 0; index < followers.size(); index++) {
+            FollowerProgress follower = followers.get(index);
             if (!follower.isHealthyMember() || follower.isBehind() || follower.getSubscription() == null) {
                 return false;
             }
@@ -166,6 +191,13 @@ final class InSyncSet {
         }
     }
 
+    List<Subscription> listSubscriptions() {
+        return followers.stream()
+                .map(FollowerProgress::getSubscription)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     /** Has the high watermark and the log start sent to the followers, without urgency. */
     void announceBounds() {
         for (int index = 0; index < followers.size(); index++) {
@@ -177,7 +209,7 @@ final class InSyncSet {
     }
 
     /** R4: proposes the ISR of the followers that are alive and keeping up, but never one of fewer than two members. */
-    void reviewMembers(int minInSyncCount, boolean leaderOverloaded) {
+    void reviewMembers(int minInSyncCount, boolean leaderOverloaded, IsrRemovalLog removalLog) {
         this.minInSyncCount = minInSyncCount;
         long nowMs = context.clock().getActiveMs();
         followers.removeIf(follower -> !follower.recorded && !follower.proposed && follower.getSubscription() == null);
@@ -210,7 +242,12 @@ final class InSyncSet {
                 // Followers that are lost together time out at different ticks, and the next leader needs them all.
                 && !(state.isr().containsAll(members)
                         && isCutOff(nowMs, context.settings().stallTimeoutMs() / 2))) {
-            followers.forEach(follower -> follower.proposed = members.contains(follower.getIdentity()));
+            for (FollowerProgress follower : followers) {
+                follower.proposed = members.contains(follower.getIdentity());
+                if (follower.recorded && !follower.proposed) {
+                    removalLog.recordRemoval(follower, context.controller().getImage(), nowMs);
+                }
+            }
             submitProposal(
                     new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members));
         }

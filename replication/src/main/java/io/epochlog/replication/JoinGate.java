@@ -12,7 +12,10 @@ final class JoinGate {
     /** A long rebuild or a slow follower must not leave complete replicas outside the ISR. */
     private static final long MAX_CLOSED_MS = 10_000;
 
-    private final long deadlineMs;
+    /** A report comes on each tick, but a cold follower's ticks can be late by almost the stall timeout. */
+    private static final long WARM_UP_REPORT_EXPIRY_MS = 1_000;
+
+    private long deadlineMs;
     private long openMs;
 
     JoinGate(long nowMs) {
@@ -22,8 +25,14 @@ final class JoinGate {
 
     void recordTick(long nowMs, long unacknowledgedMs, boolean catchingUp) {
         if (!isOpen(nowMs) && (catchingUp || unacknowledgedMs > MAX_ACKNOWLEDGEMENT_MS)) {
-            openMs = Math.min(deadlineMs, nowMs + STEADY_PERIOD_MS);
+            openMs = Math.clamp(nowMs + STEADY_PERIOD_MS, openMs, deadlineMs);
         }
+    }
+
+    /** Notes that the follower is in its {@link WarmUpPeriod}, which has its own limit. */
+    void recordWarmUp(long nowMs) {
+        openMs = Math.max(openMs, nowMs + WARM_UP_REPORT_EXPIRY_MS);
+        deadlineMs = Math.max(deadlineMs, openMs);
     }
 
     boolean isOpen(long nowMs) {

@@ -8,16 +8,18 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
-import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.Invariants;
+import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.GapBatches;
+import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.PartitionLog;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import io.epochlog.storage.cache.Prefetch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +27,10 @@ import org.jspecify.annotations.Nullable;
  * A partition's leader in one epoch. It has the epoch started at the controller (R3), then appends through {@link
  * AppendQueue} and commits what {@link InSyncSet} holds durably (R5). Confined to the state thread.
  */
-final class Leader implements Role, PartitionLeader {
+final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader {
+    static final int COMMIT_PREFETCH_DEPTH = 2;
     /** Metadata usually follows a follower's news within this time, and lets the refusals name the new leader. */
     private static final long FENCING_DELAY_MS = 20;
-
-    private static final long EPOCH_REQUEST_INTERVAL_MS = 1_000;
-    private static final long REPAIR_TIMEOUT_MS = 5_000;
-    private static final LeaderListener[] NO_LISTENERS = {};
 
     private final LeaderSet leaderSet;
     private final ReplicationContext context;
@@ -39,28 +38,27 @@ final class Leader implements Role, PartitionLeader {
     private final int epoch;
     private final InSyncSet isr;
     private final AppendQueue appends;
-    private final Set<LeaderListener> listeners = new ObjectLinkedOpenHashSet<>(4);
-
-    /** A copy of {@code listeners} to iterate over, or null after a change. */
-    private LeaderListener @Nullable [] listenerSnapshot;
-
-    private int listenerChangeCount;
+    private final LeaderListeners listeners = new LeaderListeners(this);
+    private final Runnable durabilityListener = this::advanceHighWatermark;
+    private final LeaderLogStart logStart;
+    private final ElectionRequests electionRequests;
+    private Object[] appendWorkingSet = {};
     private TopicConfig config = TopicConfig.DEFAULTS;
     private BatchLimits limits = BatchLimits.NONE;
+    private long workNanos;
     private int minInSyncCount;
     private boolean internal;
     private List<Integer> throttledBrokerIds = List.of();
-    private long logStartBarrier;
-    private long minLogStartOffset;
+
     private OffsetGaps gaps = OffsetGaps.NONE;
-    private long nextEpochRequestMs;
-    private long repairDeadlineMs = Long.MAX_VALUE;
+
     private boolean started;
     private boolean epochCommitted;
     private boolean confirmed = true;
     private boolean fenced;
     private boolean ended;
     private boolean watched;
+    private boolean awaitingLocalDisk;
 
     Leader(LeaderSet leaderSet, PartitionLog log, PartitionState state) {
         this.leaderSet = leaderSet;
@@ -69,10 +67,11 @@ final class Leader implements Role, PartitionLeader {
         epoch = state.epoch();
         isr = new InSyncSet(context, log, state);
         appends = new AppendQueue(leaderSet, this);
-        logStartBarrier = log.getLogEndOffset();
-        minLogStartOffset = state.minLogStartOffset();
-        nextEpochRequestMs = context.clock().getActiveMs() + EPOCH_REQUEST_INTERVAL_MS;
-        log.setDurabilityListener(this::advanceHighWatermark);
+        logStart = new LeaderLogStart(context, this, state, () -> {
+            isr.announceBounds();
+            listeners.notifyListeners(LeaderListener::handleLogStartChange);
+        });
+        electionRequests = new ElectionRequests(context, log.getPartitionId(), epoch);
     }
 
     @Override
@@ -126,17 +125,26 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
+    public long findLogAppendTimeMs(long offset) {
+        ByteBuffer batch = usesLogAppendTime() && offset >= log.getLogStartOffset()
+                ? log.readCached(offset, log.getLogEndOffset(), 0)
+                : null;
+        return batch != null && BatchHeader.hasLogAppendTime(batch, 0) ? BatchHeader.getMaxTimestampMs(batch, 0) : -1;
+    }
+
+    @Override
+    public void recordCoordinatorRequest() {
+        workNanos += LoadReporter.COORDINATOR_REQUEST_NANOS;
+    }
+
+    @Override
     public void addListener(LeaderListener listener) {
-        listeners.add(listener);
-        listenerSnapshot = null;
-        listenerChangeCount++;
+        listeners.addListener(listener);
     }
 
     @Override
     public void removeListener(LeaderListener listener) {
-        listeners.remove(listener);
-        listenerSnapshot = null;
-        listenerChangeCount++;
+        listeners.removeListener(listener);
     }
 
     @Override
@@ -151,6 +159,7 @@ final class Leader implements Role, PartitionLeader {
 
     @Override
     public void appendInPlace(ByteBuffer batch, long connectionId, AppendCallback callback) {
+        Prefetch.loadObjects(appendWorkingSet);
         if (!appends.appendIfReady(batch, callback)) {
             appends.submitBatch(
                     ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining()),
@@ -161,29 +170,26 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
+    public void appendIfAdmitted(
+            ByteBuffer batch, long connectionId, BooleanSupplier admission, AppendCallback callback) {
+        appends.submitBatch(batch, connectionId, admission, callback);
+        startWatching();
+    }
+
+    @Override
+    public void appendMarker(long producerId, int producerEpoch, boolean committed, AppendCallback callback) {
+        appends.appendMarker(producerId, producerEpoch, committed, callback);
+        startWatching();
+    }
+
+    @Override
     public void confirmLeadership(Consumer<Boolean> callback) {
         new LeadershipConfirmation(leaderSet, this, callback).start(started ? isr.listRequiredFollowers() : List.of());
     }
 
     @Override
     public void findDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {
-        if (!started || !isServing()) {
-            callback.accept(null);
-        } else if (consumerEpoch > epoch) {
-            // Unless this leader is stale, no record has that epoch: the position is from another log, and waiting
-            // cannot help.
-            confirmLeadership(
-                    isCurrent -> callback.accept(isCurrent ? new LogPosition(epoch, getEarliestOffset()) : null));
-        } else {
-            new DivergenceLookup(
-                            context,
-                            log,
-                            divergence -> callback.accept(
-                                    divergence == null || !isServing()
-                                            ? null
-                                            : adaptDivergence(divergence, consumerEpoch)))
-                    .startForConsumer(consumerEpoch);
-        }
+        ConsumerDivergence.findDivergence(context, this, consumerEpoch, callback);
     }
 
     @Override
@@ -193,31 +199,21 @@ final class Leader implements Role, PartitionLeader {
 
     @Override
     public void requestNextEpoch() {
-        long nowMs = context.clock().getActiveMs();
-        if (epochCommitted && !ended && nowMs >= nextEpochRequestMs) {
-            nextEpochRequestMs = nowMs + EPOCH_REQUEST_INTERVAL_MS;
-            context.proposals().sendOnce(new PartitionProposal.IncrementEpoch(getPartitionId(), epoch));
+        if (epochCommitted && !ended) {
+            electionRequests.requestNextEpoch();
         }
     }
 
     @Override
     public void reportUnreadableLog() {
-        long nowMs = context.clock().getActiveMs();
-        repairDeadlineMs = Math.min(repairDeadlineMs, nowMs + REPAIR_TIMEOUT_MS);
-        if (!ended && nowMs >= repairDeadlineMs) {
-            repairDeadlineMs = Long.MAX_VALUE;
-            context.proposals().sendOnce(new PartitionProposal.HandOver(getPartitionId(), epoch, false));
+        if (!ended) {
+            electionRequests.reportUnreadableLog();
         }
     }
 
     @Override
     public void advanceLogStart(long offset) {
-        if (!ended && offset > log.getLogStartOffset()) {
-            log.advanceLogStart(offset);
-            logStartBarrier = log.getHighWatermark();
-            isr.announceBounds();
-            notifyListeners(LeaderListener::handleLogStartChange);
-        }
+        logStart.advanceLogStart(offset);
     }
 
     @Override
@@ -238,15 +234,13 @@ final class Leader implements Role, PartitionLeader {
                                 PartitionState.MIN_REPLICA_COUNT,
                                 state.replicas().size());
         gaps = state.getGaps();
-        if (state.minLogStartOffset() > minLogStartOffset) {
-            context.controller().awaitStableMetadata(() -> raiseMinLogStart(state.minLogStartOffset()));
-        } else {
-            minLogStartOffset = state.minLogStartOffset();
-        }
-        removeDeletedRecords();
+        logStart.applyState(state);
         isr.applyState(state);
         if (!started && state.isEpochStarted()) {
             startEpoch(Objects.requireNonNull(state.lastStart()));
+        }
+        if (started) {
+            leaderSet.getCompaction().reviewLeader(this, state);
         }
         reviewTimeouts();
         appends.processWaiting();
@@ -261,6 +255,10 @@ final class Leader implements Role, PartitionLeader {
             isr.close();
             interruptRequests();
         }
+    }
+
+    boolean usesLogAppendTime() {
+        return limits.usesLogAppendTime();
     }
 
     boolean isStarted() {
@@ -297,6 +295,10 @@ final class Leader implements Role, PartitionLeader {
                 : context.store().isDiskFull());
     }
 
+    void reportFullDisk() {
+        electionRequests.reportFullDisk();
+    }
+
     boolean isUnderReplicated() {
         return started && isr.isUnderReplicated();
     }
@@ -306,7 +308,7 @@ final class Leader implements Role, PartitionLeader {
      * only in favor of a later copy, so its follower must hold that copy first.
      */
     long getLogStartForFollower(long followerOffset) {
-        return internal && followerOffset < logStartBarrier ? 0 : log.getLogStartOffset();
+        return internal && followerOffset < logStart.getBarrierOffset() ? 0 : log.getLogStartOffset();
     }
 
     /** Returns whether appends must wait, because the local disk or an ISR member's is behind, or for a peer's clock. */
@@ -330,13 +332,39 @@ final class Leader implements Role, PartitionLeader {
         }
     }
 
+    /** Returns the estimated CPU time of this leadership since the previous call. */
+    long takeWorkNanos() {
+        long takenNanos = workNanos;
+        workNanos = 0;
+        return takenNanos;
+    }
+
     void handleAppend(int sizeBytes, long nowMs) {
+        workNanos += LoadReporter.estimateAppendNanos(sizeBytes);
         isr.announceAppend(sizeBytes, nowMs);
     }
 
     FollowerProgress attachFollower(BrokerIncarnation follower, Subscription subscription) {
+        FollowerProgress progress = isr.attachFollower(follower, subscription);
+        handleSubscriptionChange();
+        return progress;
+    }
+
+    List<Subscription> listSubscriptions() {
+        return isr.listSubscriptions();
+    }
+
+    void handleSubscriptionChange() {
         startWatching();
-        return isr.attachFollower(follower, subscription);
+        setWorkingSet(listWorkingSet(LogAccess.COMMIT));
+        appendWorkingSet = listWorkingSet(LogAccess.APPEND).toArray();
+    }
+
+    /** Loads what the next commit notifies. */
+    @Override
+    void prefetchReferences(int depth) {
+        appends.prefetchAcknowledgement(depth);
+        listeners.prefetchListeners(depth);
     }
 
     void handleFollowerProgress(FollowerProgress follower) {
@@ -387,6 +415,7 @@ final class Leader implements Role, PartitionLeader {
 
     /** Most leaders of a busy broker are watched only for their latest appends, and their ISR needs no review. */
     void handleTick(long nowMs) {
+        Prefetch.loadObjects(appendWorkingSet);
         if (!ended && epochCommitted && isr.isSteady(nowMs)) {
             reviewRequests();
         } else {
@@ -400,7 +429,7 @@ final class Leader implements Role, PartitionLeader {
             return;
         }
         if (started) {
-            isr.reviewMembers(minInSyncCount, leaderSet.isOverloaded());
+            isr.reviewMembers(minInSyncCount, leaderSet.isOverloaded(), leaderSet.getRemovalLog());
             advanceHighWatermark();
         } else {
             isr.proposeEpochStart();
@@ -414,11 +443,14 @@ final class Leader implements Role, PartitionLeader {
         setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled()));
     }
 
-    /** Stock clients skip to the log end on epoch -1, so "nothing in common" is reported as an empty first epoch. */
-    private LogPosition adaptDivergence(LogPosition divergence, int consumerEpoch) {
-        return divergence.epoch() >= 0
-                ? new LogPosition(divergence.epoch(), gaps.skipBackward(divergence.offset()))
-                : new LogPosition(Math.max(0, consumerEpoch), 0);
+    private List<Object> listWorkingSet(LogAccess access) {
+        List<Object> objects = new ArrayList<>(log.listWorkingSet(access));
+        if (access == LogAccess.COMMIT) {
+            Collections.addAll(objects, listeners, logStart);
+        }
+        isr.addWorkingSet(objects);
+        appends.addWorkingSet(objects, access);
+        return objects;
     }
 
     /** R3: the history entry follows the committed StartEpoch, and precedes every write. */
@@ -437,21 +469,16 @@ final class Leader implements Role, PartitionLeader {
         leaderSet.handleEpochStart(this);
     }
 
-    /**
-     * Keeps the records that an operator deleted invisible, also while a new leader's high watermark is below them. Deletion
-     * evidence: the offset is in stable metadata, and the controller took it only from the leader that had committed it.
-     */
-    private void removeDeletedRecords() {
-        advanceLogStart(Math.min(minLogStartOffset, log.getHighWatermark()));
-    }
-
-    private void raiseMinLogStart(long offset) {
-        minLogStartOffset = Math.max(minLogStartOffset, offset);
-        removeDeletedRecords();
-    }
-
     private void advanceHighWatermark() {
-        long commitOffset = ended ? -1 : isr.computeCommitOffset();
+        if (ended) {
+            return;
+        }
+        // The local write usually completes before the followers', and then need not visit the partition.
+        if (awaitingLocalDisk != isr.isLocalDiskBehind()) {
+            awaitingLocalDisk = !awaitingLocalDisk;
+            log.setDurabilityListener(awaitingLocalDisk ? durabilityListener : null);
+        }
+        long commitOffset = isr.computeCommitOffset();
         if (commitOffset < 0 || (epochCommitted && commitOffset <= log.getHighWatermark())) {
             return;
         }
@@ -460,12 +487,10 @@ final class Leader implements Role, PartitionLeader {
             leaderSet.handleEpochCommit();
         }
         log.advanceHighWatermark(commitOffset);
-        if (minLogStartOffset > log.getLogStartOffset()) {
-            removeDeletedRecords();
-        }
+        logStart.removeDeletedRecords();
         isr.announceBounds();
         appends.acknowledgeCommitted();
-        notifyListeners(LeaderListener::handleCommit);
+        listeners.notifyListeners(LeaderListener::handleCommit);
     }
 
     /** R10: a leader serves while the controller or its whole ISR confirms it. */
@@ -479,19 +504,7 @@ final class Leader implements Role, PartitionLeader {
 
     private void interruptRequests() {
         appends.failAll(AppendResult.Status.NOT_LEADER, AppendResult.Status.NOT_LEADER);
-        notifyListeners(LeaderListener::handleInterruption);
-    }
-
-    private void notifyListeners(BiConsumer<LeaderListener, PartitionLeader> event) {
-        if (listenerSnapshot == null) {
-            listenerSnapshot = listeners.toArray(NO_LISTENERS);
-        }
-        int changeCount = listenerChangeCount;
-        for (LeaderListener listener : listenerSnapshot) {
-            if (listenerChangeCount == changeCount || listeners.contains(listener)) {
-                event.accept(listener, this);
-            }
-        }
+        listeners.notifyListeners(LeaderListener::handleInterruption);
     }
 
     private void setWatched(boolean newWatched) {

@@ -16,6 +16,7 @@ import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.storage.EpochsNotLoadedException;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -23,9 +24,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +52,7 @@ final class LeaderSession {
     private final Consumer<ByteBuffer> responseEncoder;
     private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<PartitionId, EpochLookup> waitingLookups = new LinkedHashMap<>();
+    private final Set<Integer> loadingHandles = new HashSet<>();
     private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
     private final SentPositions sentPositions = new SentPositions();
     private long sentResponseCount;
@@ -188,6 +193,10 @@ final class LeaderSession {
         }
     }
 
+    void sendMessage(LeaderMessage message) {
+        connection.sendMessage(LeaderMessage.CODEC, message);
+    }
+
     void handleTick() {
         long nowMs = context.clock().getActiveMs();
         if (nowMs - lastContactMs > context.settings().stallTimeoutMs()) {
@@ -204,6 +213,7 @@ final class LeaderSession {
         connection.close();
         delayMeter.endSample(context.clock().getActiveMs());
         leaderSet.removeSession(this);
+        loadingHandles.clear();
         List.copyOf(subscriptions.values()).forEach(Subscription::close);
     }
 
@@ -229,7 +239,16 @@ final class LeaderSession {
         }
     }
 
+    private void handleCompactionReport(FollowerMessage.CompactionReport report) {
+        Subscription subscription = subscriptions.get(report.handle());
+        if (subscription != null && report.state().isWellFormed()) {
+            subscription.setReportedCleanedOffset(report.state().cleanedOffset());
+            leaderSet.getCompaction().handleReport(subscription.getLeader(), report.state());
+        }
+    }
+
     private void handleDeparture(Departure departure) {
+        loadingHandles.remove(departure.handle());
         Subscription subscription = subscriptions.get(departure.handle());
         if (subscription != null) {
             subscription.close();
@@ -245,17 +264,39 @@ final class LeaderSession {
         Leader leader = leaderSet.findLeader(lookup.partitionId());
         if (leader != null && leader.getEpoch() == lookup.leaderEpoch() && leader.isStarted()) {
 
-            PartitionLog log = leader.getLog();
-            List<LogPosition> epochEnds = lookup.epochs().stream()
-                    .map(epoch -> log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
-                    .toList();
-            response.getAnswers().add(new EpochAnswer(lookup.handle(), epochEnds));
-            requestResponse();
+            runWithEpochHistory(leader, lookup.handle(), () -> answerLookup(leader.getLog(), lookup));
         } else if (leader == null || leader.getEpoch() <= lookup.leaderEpoch()) {
             waitingLookups.put(lookup.partitionId(), lookup);
             if (leader != null) {
                 leader.handleFollowerEpoch(lookup.leaderEpoch());
             }
+        }
+    }
+
+    private void answerLookup(PartitionLog log, EpochLookup lookup) {
+        List<LogPosition> epochEnds = lookup.epochs().stream()
+                .map(epoch -> log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
+                .toList();
+        response.getAnswers().add(new EpochAnswer(lookup.handle(), epochEnds));
+        requestResponse();
+    }
+
+    /** Runs {@code step} now, or once its old epochs are read unless the follower has given up {@code handle} by then. */
+    private void runWithEpochHistory(Leader leader, int handle, Runnable step) {
+        try {
+            step.run();
+        } catch (EpochsNotLoadedException e) {
+            loadingHandles.add(handle);
+            SessionSteps.runWithEpochHistory(
+                    context.getLoop(),
+                    leader.getLog(),
+                    () -> loadingHandles.contains(handle)
+                            && leader.equals(leaderSet.findLeader(leader.getPartitionId())),
+                    this::close,
+                    () -> {
+                        step.run();
+                        loadingHandles.remove(handle);
+                    });
         }
     }
 
@@ -268,9 +309,12 @@ final class LeaderSession {
 
     private void handleStart(FetchStart start) {
         Leader leader = leaderSet.findLeader(start.partitionId());
-        if (leader == null || leader.getEpoch() != start.leaderEpoch() || !leader.isStarted()) {
-            return;
+        if (leader != null && leader.getEpoch() == start.leaderEpoch() && leader.isStarted()) {
+            runWithEpochHistory(leader, start.handle(), () -> addSubscription(leader, start));
         }
+    }
+
+    private void addSubscription(Leader leader, FetchStart start) {
         if (subscriptions.containsKey(start.handle()) || !Subscription.isPrefix(start.position(), leader.getLog())) {
             throw new MalformedDataException("start=" + start + " repeats a handle or diverges from the leader's log");
         }
@@ -288,7 +332,15 @@ final class LeaderSession {
                     "durableResponseCount=" + responseCount + " exceeds sentResponseCount=" + sentResponseCount);
         }
         delayMeter.recordAcknowledgement(responseCount, lastContactMs);
-        while (sentPositions.hasPositionWithin(responseCount)) {
+        if (sentPositions.hasPositionWithin(responseCount)) {
+            context.metrics()
+                    .replicateStage
+                    .recordNanos(TimeUnit.MILLISECONDS.toNanos(lastContactMs - sentPositions.getOldestSentMs()));
+        }
+        for (int prefetchedCount = 0; sentPositions.hasPositionWithin(responseCount); prefetchedCount--) {
+            if (prefetchedCount == 0) {
+                prefetchedCount = sentPositions.prefetchLeaders(responseCount, leaderSet.getPrefetchBatch());
+            }
             lastAcknowledgementMs = lastContactMs;
             sentPositions.acknowledgeOldest(lastContactMs);
         }
@@ -321,6 +373,10 @@ final class LeaderSession {
                 session.clockExchange.handleReading(reading);
             } else if (session != null && message instanceof FollowerMessage.Receiving) {
                 session.recordReceiving();
+            } else if (session != null && message instanceof FollowerMessage.WarmingUp) {
+                session.joinGate.recordWarmUp(session.context.clock().getActiveMs());
+            } else if (session != null && message instanceof FollowerMessage.CompactionReport report) {
+                session.handleCompactionReport(report);
             } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation)) {
                 openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation));
             } else {

@@ -6,7 +6,9 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.FollowerReport;
+import io.epochlog.runtime.CommitCycle;
 import io.epochlog.runtime.PacedTask;
+import io.epochlog.runtime.TokenBucket;
 import io.epochlog.storage.PartitionLog;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashMap;
@@ -47,11 +49,15 @@ final class LeaderSet {
     private final Set<AppendQueue> backloggedQueues = new LinkedHashSet<>();
     private final RetryMemory retryMemory = new RetryMemory();
     private final AcknowledgementQueue.Pool acknowledgementPool = new AcknowledgementQueue.Pool();
+    private final PrefetchBatch prefetchBatch = new PrefetchBatch();
     private final MetadataRefresher refresher;
     private final RetentionTask retention;
+    private final LoadReporter loadReporter;
+    private final CompactionTask compaction;
     private final FollowerComparison comparison = new FollowerComparison();
+    private final IsrRemovalLog removalLog = new IsrRemovalLog();
     private final PacedTask sendTask;
-    private final ReassignmentThrottle throttle;
+    private final TokenBucket reassignmentThrottle;
     private long lastContactMs;
     private long tickCount;
     private long overloadEndMs = Long.MIN_VALUE;
@@ -65,11 +71,17 @@ final class LeaderSet {
         this.context = context;
         refresher = new MetadataRefresher(context.controller());
         retention = new RetentionTask(context, refresher);
-        sendTask = new PacedTask(context.getLoop(), this::computeSendIntervalNanos, this::sendResponses);
-        throttle = new ReassignmentThrottle(
+        loadReporter = new LoadReporter(context);
+        compaction = new CompactionTask(context, refresher);
+        CommitCycle cycle = new CommitCycle(
+                context.getLoop(),
+                context.runtime().batchingDelay(),
+                context.settings().sendIntervalNanos());
+        sendTask = new PacedTask(
+                context.getLoop(), this::computeSendIntervalNanos, cycle::computeSendDelayNanos, this::sendResponses);
+        reassignmentThrottle = new TokenBucket(
                 context.getLoop(),
                 () -> context.controller().getImage().getReassignmentThrottle(),
-                context.metrics().throttledBytes,
                 sendTask::requestRun);
         lastContactMs = context.clock().getActiveMs();
     }
@@ -78,12 +90,17 @@ final class LeaderSet {
         return context;
     }
 
-    ReassignmentThrottle getThrottle() {
-        return throttle;
+    /** Returns the limit on what this broker sends to the replicas that reassignments add. */
+    TokenBucket getReassignmentThrottle() {
+        return reassignmentThrottle;
     }
 
     FollowerComparison getComparison() {
         return comparison;
+    }
+
+    IsrRemovalLog getRemovalLog() {
+        return removalLog;
     }
 
     RetryMemory getRetryMemory() {
@@ -94,6 +111,10 @@ final class LeaderSet {
         return acknowledgementPool;
     }
 
+    PrefetchBatch getPrefetchBatch() {
+        return prefetchBatch;
+    }
+
     MetadataRefresher getRefresher() {
         return refresher;
     }
@@ -101,6 +122,9 @@ final class LeaderSet {
     Leader addLeader(PartitionLog log, Topic topic, PartitionState state) {
         Leader leader = new Leader(this, log, state);
         leaders.put(log.getPartitionId(), leader);
+        if (log.getLogEndOffset() > 0) {
+            loadReporter.discardWindow();
+        }
         if (uncommittedEpochCount++ == 0) {
             firstNewEpochMs = context.getLoop().getMonotonicMs();
             newEpochCount = 0;
@@ -114,6 +138,7 @@ final class LeaderSet {
         leaders.remove(leader.getPartitionId(), leader);
         watchedLeaders.remove(leader);
         retention.setEnabled(leader, false);
+        compaction.removeLeader(leader);
         uncommittedEpochCount -= leader.isEpochCommitted() ? 0 : 1;
     }
 
@@ -129,6 +154,10 @@ final class LeaderSet {
     @Nullable
     Leader findLeader(PartitionId partitionId) {
         return leaders.get(partitionId);
+    }
+
+    boolean hasLeader() {
+        return !leaders.isEmpty();
     }
 
     void forEachLeader(Consumer<Leader> action) {
@@ -151,7 +180,11 @@ final class LeaderSet {
         return retention;
     }
 
-    /** Returns whether this broker's own store was recently backlogged or slow to sync. */
+    CompactionTask getCompaction() {
+        return compaction;
+    }
+
+    /** Returns whether this broker's own store was recently backlogged or slow to sync, or its network congested. */
     boolean isOverloaded() {
         return context.clock().getActiveMs() < overloadEndMs;
     }
@@ -246,16 +279,21 @@ final class LeaderSet {
     }
 
     void handleTick() {
-        if (context.store().isBacklogged() || context.store().getWalStallMs() >= SLOW_SYNC_MS) {
+        if (context.store().isBacklogged()
+                || context.store().getWalStallMs() >= SLOW_SYNC_MS
+                || context.runtime().batchingDelay().isNetworkCongested()) {
             overloadEndMs = context.clock().getActiveMs() + OVERLOAD_EXPIRY_MS;
         }
         List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
         long nowMs = context.clock().getActiveMs();
         if (++tickCount % (DelayMeter.WINDOW_MS / ReplicationSettings.TICK_INTERVAL_MS) == 0) {
             reportFollowers();
+            removalLog.logSummaries();
         }
+        loadReporter.handleTick(leaders.values());
         retryMemory.expireStates(nowMs);
         for (Leader leader : watchedLeaders.toArray(new Leader[0])) {
+
             leader.handleTick(nowMs);
         }
     }

@@ -52,7 +52,7 @@ final class LineageTruncation implements Role {
     static boolean isRequiredToDelete(PartitionLog log, PartitionState state) {
         return state.lastStart() != null
                 && log.getLogStartOffset() < log.getLogEndOffset()
-                && state.requiresQuarantine(log.getEpochHistory().findEpochAt(log.getLogStartOffset()));
+                && state.requiresQuarantine(log.getEpochHistory().findMinEpochAt(log.getLogStartOffset()));
     }
 
     @Override
@@ -67,10 +67,14 @@ final class LineageTruncation implements Role {
 
     void start() {
         if (!closed) {
-            DivergenceLookup lookup = new DivergenceLookup(context, log, this::handleDivergence);
+            DivergenceLookup lookup = new DivergenceLookup(
+                    context,
+                    log,
+                    divergence ->
+                            log.runWithEpochHistory(() -> handleDivergence(divergence), () -> handleDivergence(null)));
             int epoch = Objects.requireNonNull(state.lastStart()).epoch();
             if (state.replicas().contains(context.identity().brokerId())) {
-                lookup.start(epoch);
+                lookup.startForLeader(epoch);
             } else {
                 lookup.startForDeletion(epoch, state.lastForcedEpoch());
             }
@@ -92,7 +96,14 @@ final class LineageTruncation implements Role {
                 if (snapshot == null) {
                     handleDivergence(null);
                 } else {
-                    truncateLog(divergence, snapshot);
+                    // The archive of old epochs can have been unloaded during the read.
+                    log.runWithEpochHistory(
+                            () -> {
+                                if (!closed) {
+                                    truncateLog(divergence, snapshot);
+                                }
+                            },
+                            () -> handleDivergence(null));
                 }
             });
         } else {
@@ -109,7 +120,14 @@ final class LineageTruncation implements Role {
                 state.lastStart());
         context.metrics().truncations.increment();
         context.metrics().committedTruncations.add(divergence.offset() < log.getHighWatermark() ? 1 : 0);
-        replica.truncateLog(divergence, state, replacement, this::completeWhenDurable);
+        if (divergence.offset() > 0
+                && divergence.offset() == log.getLogStartOffset()
+                && !state.replicas().contains(context.identity().brokerId())) {
+            // DeleteRecords can put the log start inside a batch, where no truncation can end.
+            replica.replaceLog(divergence, state, replacement, this::completeWhenDurable);
+        } else {
+            replica.truncateLog(divergence, state, replacement, this::completeWhenDurable);
+        }
     }
 
     /** Replaces only a log that is about to be deleted, and so needs no producer state. */

@@ -1,6 +1,8 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.transaction.Participants;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ public interface LocalReplicas {
     /** Returns whether this broker has registered and applied metadata through its registration (R2). */
     boolean isServing();
 
+    /** Returns whether this broker leads any partition. */
+    boolean hasLeadership();
+
     /**
      * R10: returns whether no controller has been heard for 2 s, and either no other broker has, or followers have ended
      * all leaderships. The Kafka layer polls this, and closes client connections while it holds.
@@ -27,4 +32,8 @@ public interface LocalReplicas {
      * timeout. Usually there is none, and it runs inside the call.
      */
     void awaitElections(Runnable task);
+
+    Participants getTransactionParticipants();
+
+    RetentionChannel getRetentionChannel();
 }

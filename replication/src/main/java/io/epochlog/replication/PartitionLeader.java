@@ -5,6 +5,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,12 @@ public interface PartitionLeader {
     /** Returns the highest record timestamp that the topic accepts now. */
     long getMaxValidTimestampMs();
 
+    /** Returns the log append time of the committed batch at {@code offset}, or -1 if it has none or has left the cache. */
+    long findLogAppendTimeMs(long offset);
+
+    /** Counts a request that this broker serves because it leads this offsets partition. */
+    void recordCoordinatorRequest();
+
     void addListener(LeaderListener listener);
 
     void removeListener(LeaderListener listener);
@@ -66,6 +73,15 @@ public interface PartitionLeader {
     default void append(ByteBuffer batch, Consumer<AppendResult> callback) {
         appendFromClient(batch, NO_CONNECTION_ID, callback);
     }
+
+    /**
+     * Like {@link #appendFromClient}, for a transactional batch. It gets a retriable refusal unless {@code admission} is true when
+     * its turn comes, since a marker can overtake it.
+     */
+    void appendIfAdmitted(ByteBuffer batch, long connectionId, BooleanSupplier admission, AppendCallback callback);
+
+    /** Appends a transaction marker inside the call, ahead of waiting batches and also on a nearly full disk, or refuses it. */
+    void appendMarker(long producerId, int producerEpoch, boolean committed, AppendCallback callback);
 
     /** R10: reports true if, at some time after this call, no later leader had committed anything. */
     void confirmLeadership(Consumer<Boolean> callback);
@@ -93,7 +109,10 @@ public interface PartitionLeader {
 
     /** Returns the offset below which no transaction is open. Without transactions, that is the latest offset. */
     default long getLastStableOffset() {
-        return getLatestOffset();
+        long stableOffset = getLog().getStableOffset();
+        return stableOffset == getLog().getHighWatermark()
+                ? getLatestOffset()
+                : Math.max(getGaps().skipBackward(stableOffset), getEarliestOffset());
     }
 
     /** Returns the log start for clients: the offset of the first record, or the latest offset if there is none. */

@@ -20,11 +20,12 @@ final class PrunedEpochs {
                 && state.isr().size() == state.replicas().size()
                 && log.getEpochHistory().getLastEpoch() >= state.lastForcedEpoch()
                 && (state.lastForcedEpoch() < 0 || !state.offsetGaps().isEmpty())) {
-            int previousCount = log.getEpochHistory().getEntries().size();
+            int previousCount = log.getEpochHistory().getResidentEntries().size();
             log.pruneEpochHistory(context.settings().expiredEpochCount());
             context.metrics()
                     .prunedEpochs
-                    .add(previousCount - log.getEpochHistory().getEntries().size());
+                    .add(previousCount
+                            - log.getEpochHistory().getResidentEntries().size());
         }
     }
 

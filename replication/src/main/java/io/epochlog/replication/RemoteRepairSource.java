@@ -10,13 +10,17 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.DigestRequest;
+import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.RangeCopy;
+import io.epochlog.storage.RangeDigest;
 import io.epochlog.storage.RangeRequest;
 import io.epochlog.storage.RepairSource;
 import io.epochlog.storage.SnapshotCopy;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,17 @@ record RemoteRepairSource(NodeRuntime runtime, int brokerId, Endpoint endpoint) 
     @Override
     public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
         new Call(response -> callback.accept(response.range())).sendRequest(new RepairRequest.ReadRange(request));
+    }
+
+    @Override
+    public void readDigest(DigestRequest request, Consumer<@Nullable RangeDigest> callback) {
+        new Call(response -> callback.accept(response.digest())).sendRequest(new RepairRequest.ReadDigest(request));
+    }
+
+    @Override
+    public void readEpochHistory(PartitionId partitionId, Consumer<@Nullable List<EpochEntry>> callback) {
+        new Call(response -> callback.accept(response.epochHistory()))
+                .sendRequest(new RepairRequest.ReadEpochHistory(partitionId));
     }
 
     @Override

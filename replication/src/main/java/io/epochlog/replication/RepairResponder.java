@@ -8,6 +8,7 @@ import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.storage.DigestRequest;
 import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.RangeRequest;
 import io.epochlog.storage.RepairSource;
@@ -36,16 +37,23 @@ final class RepairResponder implements PeerListener {
             throw new MalformedDataException("a repair connection carries exactly one request");
         }
         requested = true;
+        scheduleHeartbeat();
         switch (connection.decodeMessage(RepairRequest.CODEC, bytes)) {
             case RepairRequest.ReadRange(RangeRequest request) ->
-                source.readRange(request, copy -> sendResponse(new RepairResponse(copy, null, null)));
-            case RepairRequest.ReadSnapshot(PartitionId partitionId, long logStartOffset) -> {
-                scheduleHeartbeat();
+                source.readRange(request, copy -> sendResponse(new RepairResponse(copy, null, null, null, null)));
+            case RepairRequest.ReadSnapshot(PartitionId partitionId, long logStartOffset) ->
                 source.readSnapshot(
-                        partitionId, logStartOffset, copy -> sendResponse(new RepairResponse(null, copy, null)));
-            }
+                        partitionId,
+                        logStartOffset,
+                        copy -> sendResponse(new RepairResponse(null, copy, null, null, null)));
             case RepairRequest.ReadProducerBlocks(ProducerBlocksRequest request) ->
-                source.readProducerBlocks(request, blocks -> sendResponse(new RepairResponse(null, null, blocks)));
+                source.readProducerBlocks(
+                        request, blocks -> sendResponse(new RepairResponse(null, null, blocks, null, null)));
+            case RepairRequest.ReadDigest(DigestRequest request) ->
+                source.readDigest(request, digest -> sendResponse(new RepairResponse(null, null, null, digest, null)));
+            case RepairRequest.ReadEpochHistory(PartitionId partitionId) ->
+                source.readEpochHistory(
+                        partitionId, entries -> sendResponse(new RepairResponse(null, null, null, null, entries)));
         }
     }
 
@@ -59,7 +67,7 @@ final class RepairResponder implements PeerListener {
         connection.close();
     }
 
-    /** The export of a large snapshot takes longer than the requester's timeout. */
+    /** The export of a large snapshot, or a digest on a busy disk, takes longer than the requester's timeout. */
     private void scheduleHeartbeat() {
         loop.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> {
             if (!completed) {

@@ -2,6 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.Invariants;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 import java.util.function.Consumer;
@@ -49,12 +50,26 @@ final class Replica {
     /** Removes everything after {@code position} in a rewrite, and quarantines it if it may have been committed (R9).
      * If {@code position} is below the log start, {@code replacement} becomes the whole log. */
     void truncateLog(LogPosition position, PartitionState state, LogSnapshot replacement, Runnable onApplied) {
-        boolean quarantine = state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
         if (position.offset() < log.getLogStartOffset()) {
-            log.installSnapshot(replacement, quarantine, beginRewrite(onApplied));
+            replaceLog(position, state, replacement, onApplied);
         } else {
-            log.truncate(position, quarantine, beginRewrite(onApplied));
+            // The log checks this too, but a lookup that needs the archive must fail before the rewrite begins.
+            Invariants.checkState(
+                    log.getEpochHistory().containsPosition(position, log.getLogEndOffset()),
+                    "position=%s is not in partition=%s",
+                    position,
+                    log.getPartitionId());
+            log.truncate(position, requiresQuarantine(position, state), beginRewrite(onApplied));
         }
+    }
+
+    /** Like {@link #truncateLog} for a {@code position} that is at most the log start. */
+    void replaceLog(LogPosition position, PartitionState state, LogSnapshot replacement, Runnable onApplied) {
+        log.installSnapshot(replacement, requiresQuarantine(position, state), beginRewrite(onApplied));
+    }
+
+    private boolean requiresQuarantine(LogPosition position, PartitionState state) {
+        return state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
     }
 
     /** Marks the start of a rewrite, and returns the completion callback to pass to the log. */

@@ -5,6 +5,9 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.retention.RetentionRequest;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.PeerConnection;
@@ -12,7 +15,9 @@ import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.storage.LogStore;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,8 @@ public final class ReplicaManager implements LocalReplicas {
     private final MedianClock medianClock;
     private final ReplicationMetrics metrics;
     private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
+    private final Participants transactionParticipants;
+    private final RetentionChannel retentionChannel;
     private @Nullable ReplicaSet replicas;
 
     public ReplicaManager(
@@ -43,6 +50,9 @@ public final class ReplicaManager implements LocalReplicas {
         metrics = new ReplicationMetrics(runtime.metrics());
         controller.addMetadataListener(update -> runIfServing(set -> set.applyUpdate(update)));
         runtime.network().listen(PeerService.REPLICATION, this::acceptFollower);
+        retentionChannel = new RetentionChannel(runtime, controller, this::listBounds);
+        transactionParticipants = new Participants(runtime, controller, this::findLeader);
+        leadershipListeners.add(transactionParticipants::handleLeadership);
         runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
             clock.handleTick();
             medianClock.updateMedian();
@@ -51,8 +61,10 @@ public final class ReplicaManager implements LocalReplicas {
         runtime.loop()
                 .repeatEveryMs(
                         settings.retentionIntervalMs(),
-                        () -> runIfServing(
-                                set -> set.getLeaders().getRetention().runRound()));
+                        () -> runIfServing(set -> {
+                            set.getLeaders().getRetention().runRound();
+                            set.getLeaders().getCompaction().runRound();
+                        }));
         registerGauge(
                 "leader_partitions",
                 "Partitions that this broker leads.",
@@ -91,7 +103,16 @@ public final class ReplicaManager implements LocalReplicas {
         ProposalSender proposals = new ProposalSender(runtime.loop(), controller);
         replicas = new ReplicaSet(
                 new ReplicationContext(
-                        identity, runtime, settings, controller, store, clock, medianClock, proposals, metrics),
+                        identity,
+                        runtime,
+                        settings,
+                        controller,
+                        store,
+                        clock,
+                        medianClock,
+                        proposals,
+                        retentionChannel,
+                        metrics),
                 leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));
         replicas.applyImage(controller.getImage());
     }
@@ -112,6 +133,11 @@ public final class ReplicaManager implements LocalReplicas {
         return replicas == null ? null : replicas.getLeaders().findLeader(partitionId);
     }
 
+    @Nullable
+    Follower findFollower(PartitionId partitionId) {
+        return replicas == null ? null : replicas.findFollower(partitionId);
+    }
+
     @Override
     public void addLeadershipListener(Consumer<PartitionLeader> listener) {
         leadershipListeners.add(listener);
@@ -120,6 +146,11 @@ public final class ReplicaManager implements LocalReplicas {
     @Override
     public boolean isServing() {
         return replicas != null;
+    }
+
+    @Override
+    public boolean hasLeadership() {
+        return replicas != null && replicas.getLeaders().hasLeader();
     }
 
     @Override
@@ -145,6 +176,28 @@ public final class ReplicaManager implements LocalReplicas {
         } else {
             replicas.getFollowers().awaitElections(task);
         }
+    }
+
+    @Override
+    public Participants getTransactionParticipants() {
+        return transactionParticipants;
+    }
+
+    @Override
+    public RetentionChannel getRetentionChannel() {
+        return retentionChannel;
+    }
+
+    private Map<PartitionId, Long> listBounds(RetentionRequest.Bound bound) {
+        Map<PartitionId, Long> offsets = new LinkedHashMap<>();
+        runIfServing(set -> set.getLeaders()
+                .forEachLeader(leader -> offsets.put(
+                        leader.getPartitionId(),
+                        bound == RetentionRequest.Bound.LOG_START
+                                ? leader.getLog().getLogStartOffset()
+                                : leader.getLog().getHighWatermark())));
+        offsets.values().removeIf(offset -> offset == 0);
+        return offsets;
     }
 
     private String getHostName(int brokerId) {

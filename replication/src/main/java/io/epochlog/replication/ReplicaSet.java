@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,12 @@ final class ReplicaSet {
         return leaders;
     }
 
+    @Nullable
+    Follower findFollower(PartitionId partitionId) {
+        Replica replica = replicas.get(partitionId);
+        return replica != null && replica.getRole() instanceof Follower follower ? follower : null;
+    }
+
     FollowerSet getFollowers() {
         return followers;
     }
@@ -66,10 +73,9 @@ final class ReplicaSet {
                     applyPartition(image, put.partitionId());
                 }
             } else if (record instanceof MetadataRecord.PutTopic put) {
-                Topic topic = image.findTopic(put.topicId());
-                if (topic != null && update.previousImage().findTopic(topic.id()) != null) {
-                    applyTopic(image, topic);
-                }
+                applySettings(update, put.topicId());
+            } else if (record instanceof MetadataRecord.SetClusterSettings) {
+                image.getTopics().forEach(topic -> applySettings(update, topic.id()));
             } else if (record instanceof MetadataRecord.PutBroker put) {
                 changedBrokerIds.add(put.broker().identity().brokerId());
             } else if (record instanceof MetadataRecord.RemoveTopic) {
@@ -107,6 +113,13 @@ final class ReplicaSet {
         if (callback != null && replicas.values().stream().noneMatch(Replica::isRewriting)) {
             closeCallback = null;
             callback.run();
+        }
+    }
+
+    private void applySettings(MetadataUpdate update, UUID topicId) {
+        Topic topic = update.image().findTopic(topicId);
+        if (topic != null && update.previousImage().findTopic(topicId) != null) {
+            applyTopic(update.image(), topic);
         }
     }
 

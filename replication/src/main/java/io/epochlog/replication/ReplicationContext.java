@@ -2,6 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
@@ -16,6 +17,7 @@ record ReplicationContext(
         ActiveClock clock,
         MedianClock medianClock,
         ProposalSender proposals,
+        RetentionChannel retentionChannel,
         ReplicationMetrics metrics) {
     EventLoop getLoop() {
         return runtime.loop();

@@ -1,6 +1,8 @@
 package io.epochlog.replication;
 
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.Stage;
+import io.epochlog.runtime.StageSampler;
 
 /** The counters of replication. */
 final class ReplicationMetrics {
@@ -17,12 +19,17 @@ final class ReplicationMetrics {
     final Metrics.Counter multiRoundTruncations;
     final Metrics.Counter committedTruncations;
     final Metrics.Counter snapshotInstalls;
+    final Metrics.Counter compactionRebuilds;
     final Metrics.Counter duplicateBatches;
     final Metrics.Counter appendedRecords;
     final Metrics.Counter catchUpBytes;
     final Metrics.Counter throttledBytes;
+    final Metrics.Histogram replicateStage;
+    final StageSampler commitSampler;
 
     ReplicationMetrics(Metrics metrics) {
+        replicateStage = Stage.REPLICATE.createHistogram(metrics);
+        commitSampler = new StageSampler(Stage.COMMIT, metrics);
         epochStarts = metrics.createCounter("epoch_starts_total", "Leader epochs that this broker started.");
         isrShrinks = metrics.createCounter("isr_shrinks_total", "ISR changes that removed a member.");
         isrExpansions = metrics.createCounter("isr_expansions_total", "ISR changes that added a member.");
@@ -39,6 +46,8 @@ final class ReplicationMetrics {
                 "multi_round_truncations_total", "Truncations that needed the ends of several epochs.");
         committedTruncations = metrics.createCounter(
                 "committed_truncations_total", "Truncations below the high watermark, after a forced election.");
+        compactionRebuilds = metrics.createCounter(
+                "compaction_rebuilds_total", "Logs rebuilt because they ended below a compaction horizon.");
         snapshotInstalls =
                 metrics.createCounter("log_snapshot_installs_total", "Logs rebuilt from a leader's log start.");
         duplicateBatches =

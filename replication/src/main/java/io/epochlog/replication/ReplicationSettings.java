@@ -21,7 +21,7 @@ public record ReplicationSettings(
         long retentionIntervalMs,
         int expiredEpochCount) {
     public static final ReplicationSettings DEFAULTS =
-            new ReplicationSettings(4_000_000, 1_000, 8 << 20, 4 << 20, 1 << 20, 8, 1_000, 64);
+            new ReplicationSettings(8_000_000, 1_000, 8 << 20, 4 << 20, 1 << 20, 8, 1_000, 64);
 
     /** Period of all timeout checks. */
     static final long TICK_INTERVAL_MS = 100;

@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.replication.protocol.ReusableResponse;
+import io.epochlog.runtime.TokenBucket;
 import io.epochlog.storage.CachedRun;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -13,7 +14,7 @@ import java.util.Queue;
 /**
  * Chooses what one session sends next. Caught-up replicas and those that catch up have separate queues and separate
  * byte limits, so that a rebuild cannot delay a commit. Replicas that a reassignment adds have a third queue,
- * which shares the catch-up limit and also obeys the {@link ReassignmentThrottle}.
+ * which shares the catch-up limit and also obeys the reassignment throttle.
  * A change of only the high watermark waits for a tick.
  */
 final class SendScheduler {
@@ -22,7 +23,8 @@ final class SendScheduler {
 
     private final LeaderSet leaderSet;
     private final int maxReadBytes;
-    private final ReassignmentThrottle throttle;
+    private final TokenBucket throttle;
+    private final CatchUpPacer catchUpPacer;
     private final Credit liveCredit = new Credit();
     private final Credit catchUpCredit = new Credit();
     private final SendQueue liveQueue = new SendQueue(liveCredit, new ArrayDeque<>());
@@ -49,7 +51,8 @@ final class SendScheduler {
     SendScheduler(LeaderSet leaderSet, ReusableResponse response) {
         this.response = response;
         this.leaderSet = leaderSet;
-        throttle = leaderSet.getThrottle();
+        throttle = leaderSet.getReassignmentThrottle();
+        catchUpPacer = new CatchUpPacer(leaderSet.getContext().runtime(), leaderSet::requestSend);
         maxReadBytes = leaderSet.getContext().settings().maxReadBytes();
     }
 
@@ -119,6 +122,7 @@ final class SendScheduler {
     }
 
     void handleTick() {
+        prefetchSubscriptions(boundsQueue, 0);
         // A subscription that enqueues itself again waits for the next tick.
         for (int count = boundsQueue.size(); count > 0; count--) {
             boundsQueue.removeFirst().sendBounds();
@@ -142,13 +146,16 @@ final class SendScheduler {
 
     /** Has the queued subscriptions add to the response while their queue has credit. The caller sends it at once. */
     void fillResponse() {
+        if (liveQueue.isReady()) {
+            prefetchSubscriptions(liveQueue.subscriptions, 1);
+        }
         serveQueue(liveQueue);
         if (liveQueue.subscriptions.isEmpty()) {
             queuedLiveBytes = 0;
         }
         serveQueue(catchUpQueue);
-        while (throttledQueue.isReady() && throttle.requestRead()) {
-            throttledQueue.subscriptions.remove().sendNext(throttledQueue, throttle.limitReadBytes(maxReadBytes));
+        while (throttledQueue.isReady() && throttle.requestTransfer()) {
+            throttledQueue.subscriptions.remove().sendNext(throttledQueue, throttle.limitToBurst(maxReadBytes));
         }
         unsentDataBytes = 0;
     }
@@ -157,6 +164,14 @@ final class SendScheduler {
         while (queue.isReady() && unsentDataBytes < MAX_RESPONSE_BYTES) {
             queue.subscriptions.remove().sendNext(queue, maxReadBytes);
         }
+    }
+
+    private void prefetchSubscriptions(Queue<Subscription> subscriptions, int depthCount) {
+        PrefetchBatch batch = leaderSet.getPrefetchBatch();
+        for (Iterator<Subscription> iterator = subscriptions.iterator(); iterator.hasNext() && !batch.isFull(); ) {
+            batch.addTarget(iterator.next());
+        }
+        batch.loadTargets(depthCount);
     }
 
     /** A byte limit that the follower has granted. One batch may exceed it. */
@@ -180,8 +195,11 @@ final class SendScheduler {
         void recordSent(int sizeBytes) {
             unsentDataBytes += sizeBytes;
             credit.sentBytes += sizeBytes;
-            if (this == throttledQueue) {
-                throttle.recordSent(sizeBytes);
+            if (this == catchUpQueue) {
+                catchUpPacer.recordTransfer(sizeBytes);
+            } else if (this == throttledQueue) {
+                throttle.chargeBytes(sizeBytes);
+                leaderSet.getContext().metrics().throttledBytes.add(sizeBytes);
             }
             if (this == liveQueue) {
                 queuedLiveBytes = Math.max(0, queuedLiveBytes - sizeBytes);
@@ -201,7 +219,9 @@ final class SendScheduler {
         }
 
         private boolean isReady() {
-            return !subscriptions.isEmpty() && credit.sentBytes + credit.reservedBytes < credit.limitBytes;
+            return !subscriptions.isEmpty()
+                    && credit.sentBytes + credit.reservedBytes < credit.limitBytes
+                    && (this != catchUpQueue || catchUpPacer.requestTransfer());
         }
     }
 }

@@ -17,6 +17,9 @@ final class SentPositions {
     private static final int MAX_IDLE_CAPACITY = 4096;
 
     private @Nullable Subscription[] subscriptions = new Subscription[MIN_CAPACITY];
+    /** The leaders of {@code subscriptions}, which a prefetch thus reaches with one cache miss less. */
+    private @Nullable Leader[] leaders = new Leader[MIN_CAPACITY];
+
     private long[] fields = new long[MIN_CAPACITY * FIELD_COUNT];
     private int start;
     private int count;
@@ -35,6 +38,7 @@ final class SentPositions {
         }
         int slot = getSlot(count++);
         subscriptions[slot] = subscription;
+        leaders[slot] = subscription.getLeader();
         fields[slot * FIELD_COUNT + RESPONSE_NUMBER] = responseNumber;
         fields[slot * FIELD_COUNT + SENT_TIME] = sentMs;
         fields[slot * FIELD_COUNT + EPOCH] = epoch;
@@ -46,11 +50,24 @@ final class SentPositions {
         return count > 0 && fields[start * FIELD_COUNT + RESPONSE_NUMBER] <= responseCount;
     }
 
+    /** Prefetches the leaders of the oldest positions within {@code responseCount} responses, and returns how many. */
+    int prefetchLeaders(long responseCount, PrefetchBatch batch) {
+        int index = 0;
+        while (index < count
+                && !batch.isFull()
+                && fields[getSlot(index) * FIELD_COUNT + RESPONSE_NUMBER] <= responseCount) {
+            batch.addTarget(Objects.requireNonNull(leaders[getSlot(index++)]));
+        }
+        batch.loadTargets(Leader.COMMIT_PREFETCH_DEPTH);
+        return index;
+    }
+
     /** Removes the oldest position, and reports it to its subscription as durable. */
     void acknowledgeOldest(long nowMs) {
         Subscription subscription = Objects.requireNonNull(subscriptions[start]);
         int base = start * FIELD_COUNT;
         subscriptions[start] = null;
+        leaders[start] = null;
         start = getSlot(1);
         count--;
         subscription.handleDurablePosition((int) fields[base + EPOCH], fields[base + OFFSET], nowMs);
@@ -61,12 +78,15 @@ final class SentPositions {
 
     private void resizeRing(int capacity) {
         @Nullable Subscription[] newSubscriptions = new Subscription[capacity];
+        @Nullable Leader[] newLeaders = new Leader[capacity];
         long[] newFields = new long[capacity * FIELD_COUNT];
         for (int index = 0; index < count; index++) {
             newSubscriptions[index] = subscriptions[getSlot(index)];
+            newLeaders[index] = leaders[getSlot(index)];
             System.arraycopy(fields, getSlot(index) * FIELD_COUNT, newFields, index * FIELD_COUNT, FIELD_COUNT);
         }
         subscriptions = newSubscriptions;
+        leaders = newLeaders;
         fields = newFields;
         start = 0;
     }

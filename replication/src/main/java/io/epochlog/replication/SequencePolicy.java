@@ -5,8 +5,12 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.ProducerBatch;
 import io.epochlog.storage.SequenceCheck;
+import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.TransactionRange;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +72,11 @@ final class SequencePolicy {
         RetryState knownState = findState(waiting.bytes());
         BatchMatch match = waiting.match();
         if (match != null) {
-            return decideByContent(beginAttempt(waiting), check, match);
+            Attempt attempt = beginAttempt(waiting);
+            if (!isOutsideTransaction(waiting, match)) {
+                return decideByContent(attempt, check, match);
+            }
+            return attempt.repeated() ? decideNewRecords(attempt, check) : requestRetry(attempt);
         }
         if (check instanceof SequenceCheck.Next && !startsHigherEpoch(waiting.bytes())) {
             if (knownState != null
@@ -113,11 +121,39 @@ final class SequencePolicy {
         statesByProducerId.values().forEach(RetryState::clearRefusals);
     }
 
-    /** A client renumbers its unacknowledged batches from 0 in a new epoch, although they may be stored. */
+    void addWorkingSet(List<Object> objects) {
+        Collections.addAll(objects, this, statesByProducerId);
+    }
+
+    /**
+     * Returns whether the batch is transactional, and {@code match} can only refer to an earlier transaction. That one may have
+     * been aborted, so its records do not stand for the batch.
+     */
+    private boolean isOutsideTransaction(WaitingBatch waiting, BatchMatch match) {
+        if (match instanceof BatchMatch.Unreadable
+                || !TransactionBatches.isTransactional(
+                        waiting.bytes(), waiting.bytes().position())) {
+            return false;
+        }
+        TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(waiting.getProducerId());
+        return open == null
+                || switch (match) {
+                    case BatchMatch.Stored stored -> stored.endOffset() <= open.firstOffset();
+                    case BatchMatch.Deleted _ -> leader.getLog().getLogStartOffset() <= open.firstOffset();
+                    case BatchMatch.Renumbered _, BatchMatch.PossiblyRenumbered _ -> true;
+                    default -> false;
+                };
+    }
+
+    /**
+     * An idempotent client renumbers its unacknowledged batches from 0 in a new epoch, although they may be stored. For a
+     * transactional one, a new epoch is a new transaction.
+     */
     private static boolean startsHigherEpoch(ByteBuffer bytes) {
         return BatchHeader.getProducerId(bytes, bytes.position()) != BatchHeader.NO_PRODUCER_ID
                 && BatchHeader.getFirstSequence(bytes, bytes.position()) == 0
-                && BatchHeader.getProducerEpoch(bytes, bytes.position()) > 0;
+                && BatchHeader.getProducerEpoch(bytes, bytes.position()) > 0
+                && !TransactionBatches.isTransactional(bytes, bytes.position());
     }
 
     private Decision decideByContent(Attempt attempt, SequenceCheck check, BatchMatch match) {
@@ -189,7 +225,12 @@ final class SequencePolicy {
         if (!(check instanceof SequenceCheck.Next || attempt.repeated() || current)) {
             return requestRetry(attempt);
         }
-        Status violation = leader.findLimitViolation(attempt.waiting().bytes());
+        ByteBuffer bytes = attempt.waiting().bytes();
+        if (check instanceof SequenceCheck.Gap && TransactionBatches.isTransactional(bytes, bytes.position())) {
+            // The transaction could otherwise commit without the missing batch. After this error, clients abort it.
+            return failBatch(attempt, Status.CONFLICT);
+        }
+        Status violation = leader.findLimitViolation(bytes);
         if (violation != null) {
             return failBatch(attempt, violation);
         }

@@ -7,18 +7,23 @@ import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.storage.AppendTime;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.CachedRun;
+import io.epochlog.storage.CompactionState;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
+import io.epochlog.storage.EpochsNotLoadedException;
+import io.epochlog.storage.FillerBatches;
+import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.ReadPriority;
 import io.epochlog.storage.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** A follower's fetch of one partition in one epoch, on the leader: the cursor up to which the log has been sent. */
-final class Subscription {
+final class Subscription extends PrefetchBatch.Target {
 
     private final LeaderSession session;
     private final int handle;
@@ -28,9 +33,14 @@ final class Subscription {
 
     private int cursorEpoch;
     private long cursorOffset;
+
+    /** Where the cursor's epoch ended at the last lookup, so that its reads need no archived epochs. */
+    private long cursorEpochEndOffset;
+
     private long queuedLag;
     private long sentHighWatermark;
     private long sentLogStartOffset;
+    private long reportedCleanedOffset = -1;
 
     /** A log start that is known to lie inside the batch at the cursor, or -1. */
     private long coveredLogStartOffset = -1;
@@ -52,6 +62,10 @@ final class Subscription {
         cursorEpoch = start.epoch();
         cursorOffset = start.offset();
         progress = leader.attachFollower(session.getFollower(), this);
+        List<Object> workingSet = new ArrayList<>(log.listWorkingSet(LogAccess.CACHED_READ));
+        Collections.addAll(workingSet, leader, progress);
+        setWorkingSet(workingSet);
+        sendCompactionState();
         requestBounds();
     }
 
@@ -68,6 +82,11 @@ final class Subscription {
                 && position.offset()
                         >= history.findEpochEnd(Math.max(position.epoch(), 0) - 1, log.getLogEndOffset())
                                 .offset();
+    }
+
+    @Override
+    void prefetchReferences(int depth) {
+        log.prefetchTail();
     }
 
     LeaderSession getSession() {
@@ -95,13 +114,29 @@ final class Subscription {
         closed = true;
         session.removeSubscription(handle);
         progress.detachSubscription(this);
-        leader.startWatching();
+        leader.handleSubscriptionChange();
     }
 
     void handleDurablePosition(int epoch, long offset, long nowMs) {
         if (!closed) {
             progress.recordDurablePosition(epoch, offset, log.getLogEndOffset(), nowMs);
             leader.handleFollowerProgress(progress);
+        }
+    }
+
+    /** Returns -1 until the follower has reported. */
+    long getReportedCleanedOffset() {
+        return reportedCleanedOffset;
+    }
+
+    void setReportedCleanedOffset(long offset) {
+        reportedCleanedOffset = offset;
+    }
+
+    void sendCompactionState() {
+        CompactionState state = log.getCompaction().getState();
+        if (!closed && !state.equals(CompactionState.NONE)) {
+            session.sendMessage(new LeaderMessage.Compaction(handle, state));
         }
     }
 
@@ -165,7 +200,13 @@ final class Subscription {
             sendSnapshot(queue);
             return;
         }
-        long endOffset = cursorEpoch == leader.getEpoch() ? log.getLogEndOffset() : sendEpochStarts();
+        long endOffset;
+        try {
+            endOffset = cursorEpoch == leader.getEpoch() ? log.getLogEndOffset() : sendEpochStarts();
+        } catch (EpochsNotLoadedException e) {
+            loadEpochs(queue);
+            return;
+        }
         if (readOffset >= endOffset) {
             completeSend();
             return;
@@ -176,7 +217,8 @@ final class Subscription {
             return;
         }
         CachedRun run = session.getScheduler().getCachedRun();
-        if (log.findCachedRun(readOffset, endOffset, maxBytes, run)) {
+        // The follower's log can end inside a filler, of which only a copy can be clipped.
+        if (log.findCachedRun(readOffset, endOffset, maxBytes, run) && run.getBaseOffset() >= cursorOffset) {
             sendCachedRun(queue, run);
             return;
         }
@@ -188,6 +230,7 @@ final class Subscription {
                         queue,
                         result.getBatchesOrEmpty(),
                         result instanceof ReadResult.Batches read ? read.appendTimes() : List.of());
+                session.getScheduler().getResponse().releaseOnClear(result);
             }
         });
     }
@@ -217,20 +260,44 @@ final class Subscription {
         }
     }
 
-    /** R3: history entries are replicated in log order, empty epochs included. Returns where the cursor's epoch ends. */
+    /** Leaves the batches to the next {@link #sendNext}: cached ones could be evicted before this response is encoded. */
+    private void loadEpochs(SendQueue queue) {
+        queue.beginRead();
+        log.runWithEpochHistory(
+                () -> {
+                    if (!closed) {
+                        sendEpochStarts();
+                    }
+                    queue.endRead();
+                    completeSend();
+                },
+                () -> {
+                    queue.endRead();
+                    retryRead();
+                });
+    }
+
+    /**
+     * R3: history entries are replicated in log order, empty epochs included. Returns where the cursor's epoch ends. Any lookup
+     * can throw {@link EpochsNotLoadedException}, so the cursor moves only after the last one.
+     */
     private long sendEpochStarts() {
+        if (cursorOffset < cursorEpochEndOffset) {
+            return cursorEpochEndOffset;
+        }
         List<Integer> startedEpochs = new ArrayList<>();
         EpochEntry next = log.getEpochHistory().findNextEntry(cursorEpoch);
         while (next != null && next.startOffset() == cursorOffset) {
-            cursorEpoch = next.epoch();
-            startedEpochs.add(cursorEpoch);
-            next = log.getEpochHistory().findNextEntry(cursorEpoch);
+            startedEpochs.add(next.epoch());
+            next = log.getEpochHistory().findNextEntry(next.epoch());
         }
         if (!startedEpochs.isEmpty()) {
+            cursorEpoch = startedEpochs.getLast();
             addEntry().setStartedEpochs(startedEpochs);
             recordSentPosition();
         }
-        return next == null ? log.getLogEndOffset() : next.startOffset();
+        cursorEpochEndOffset = next == null ? log.getLogEndOffset() : next.startOffset();
+        return cursorEpochEndOffset;
     }
 
     private void sendCachedRun(SendQueue queue, CachedRun run) {
@@ -254,6 +321,9 @@ final class Subscription {
     }
 
     private void sendBatches(SendQueue queue, ByteBuffer batches, List<AppendTime> appendTimes) {
+        if (batches.hasRemaining()) {
+            FillerBatches.clipFiller(batches, batches.position(), cursorOffset, Long.MAX_VALUE);
+        }
         if (!batches.hasRemaining() || BatchHeader.getBaseOffset(batches, batches.position()) != cursorOffset) {
             retryRead();
             return;

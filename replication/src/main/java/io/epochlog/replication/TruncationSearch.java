@@ -3,6 +3,7 @@ package io.epochlog.replication;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.EpochHistory;
+import io.epochlog.storage.EpochsNotLoadedException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,7 @@ final class TruncationSearch {
     private final long logEndOffset;
     private final int lookupEpochCount;
     private LogPosition cursor;
+    private List<Integer> lookupEpochs;
     private int roundCount;
 
     private boolean complete;
@@ -25,19 +27,29 @@ final class TruncationSearch {
         this.logEndOffset = logEndOffset;
         this.lookupEpochCount = lookupEpochCount;
         cursor = new LogPosition(history.getLastEpoch(), logEndOffset);
+        lookupEpochs = selectLookupEpochs();
     }
 
     /** Returns the epochs of the next lookup: the cursor's and those before it, newest first. */
     List<Integer> listLookupEpochs() {
+        return lookupEpochs;
+    }
+
+    /** The earlier epochs only save round trips, so no archive is read for them. */
+    private List<Integer> selectLookupEpochs() {
         List<Integer> epochs = new ArrayList<>();
-        for (int epoch = cursor.epoch(); epoch >= 0 && epochs.size() < lookupEpochCount; ) {
-            epochs.add(epoch);
-            epoch = history.findEpochEnd(epoch - 1, logEndOffset).epoch();
+        try {
+            for (int epoch = cursor.epoch(); epoch >= 0 && epochs.size() < lookupEpochCount; ) {
+                epochs.add(epoch);
+                epoch = history.findEpochEnd(epoch - 1, logEndOffset).epoch();
+            }
+        } catch (EpochsNotLoadedException e) {
+            return epochs;
         }
         return epochs;
     }
 
-    /** Applies the leader's answers to {@link #listLookupEpochs}. */
+    /** Applies the leader's answers to {@link #listLookupEpochs}. After an {@link EpochsNotLoadedException}, the call can be repeated. */
     void applyAnswers(List<LogPosition> epochEnds) {
         List<Integer> epochs = listLookupEpochs();
         if (epochEnds.size() != epochs.size()) {
@@ -49,6 +61,9 @@ final class TruncationSearch {
             }
         }
         complete |= cursor.epoch() < 0;
+        if (!complete) {
+            lookupEpochs = selectLookupEpochs();
+        }
     }
 
     boolean isComplete() {

@@ -3,16 +3,19 @@ package io.epochlog.replication;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A batch that a leader has neither appended nor answered.
  *
+ * @param admission false for a transactional batch whose transaction is not known to be ongoing
  * @param match null until the batch has been compared with the log
  */
 record WaitingBatch(
         ByteBuffer bytes,
         long connectionId,
+        BooleanSupplier admission,
         AppendCallback callback,
         long arrivalMs,
         @Nullable BatchMatch match) {
@@ -31,6 +34,6 @@ record WaitingBatch(
     }
 
     WaitingBatch withMatch(BatchMatch newMatch) {
-        return new WaitingBatch(bytes, connectionId, callback, arrivalMs, newMatch);
+        return new WaitingBatch(bytes, connectionId, admission, callback, arrivalMs, newMatch);
     }
 }

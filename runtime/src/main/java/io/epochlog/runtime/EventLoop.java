@@ -24,6 +24,18 @@ public interface EventLoop extends Executor {
         execute(task);
     }
 
+    /**
+     * Returns a monotonic time from the current phase of the loop, which costs less than {@link #getMonotonicNanos}. It is
+     * usually less than 1 ms old, and can be as old as a pause of the process. Call on this loop.
+     */
+    default long getEventNanos() {
+        return getMonotonicNanos();
+    }
+
+    default long getEventMs() {
+        return getEventNanos() / 1_000_000;
+    }
+
     default long getMonotonicMs() {
         return getMonotonicNanos() / 1_000_000;
     }

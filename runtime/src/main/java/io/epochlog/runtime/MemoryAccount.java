@@ -50,9 +50,18 @@ public final class MemoryAccount {
      * Reservations are granted in call order.
      */
     public Reservation reserveBytes(long sizeBytes, Consumer<Reservation> onGranted) {
+        return reserveBytes(sizeBytes, false, onGranted);
+    }
+
+    /** An {@code urgent} reservation precedes all that wait. */
+    public Reservation reserveBytes(long sizeBytes, boolean urgent, Consumer<Reservation> onGranted) {
         Reservation reservation = new Reservation(sizeBytes, onGranted);
         reservationCount++;
-        waitingReservations.add(reservation);
+        if (urgent) {
+            waitingReservations.addFirst(reservation);
+        } else {
+            waitingReservations.addLast(reservation);
+        }
         grantReservations();
         return reservation;
     }

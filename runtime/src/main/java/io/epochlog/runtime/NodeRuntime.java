@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
  * @param threads starts further threads
  * @param disk the node's data directory
  * @param batchingDelay follows the CPU utilization in the server, and is set at random in the simulator
+ * @param cpuSaturation has the same sources
  */
 public record NodeRuntime(
         int nodeId,
@@ -20,7 +21,8 @@ public record NodeRuntime(
         PeerNetwork network,
         RandomGenerator random,
         Metrics metrics,
-        BatchingDelay batchingDelay) {
+        BatchingDelay batchingDelay,
+        CpuSaturation cpuSaturation) {
 
     /** Starts with a batching delay of zero. */
     public NodeRuntime(
@@ -31,7 +33,7 @@ public record NodeRuntime(
             PeerNetwork network,
             RandomGenerator random,
             Metrics metrics) {
-        this(nodeId, loop, threads, disk, network, random, metrics, new BatchingDelay());
+        this(nodeId, loop, threads, disk, network, random, metrics, new BatchingDelay(), new CpuSaturation());
     }
 
     /** Starts threads that live as long as the node. Their tasks may block on the disk or compute for long. */

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 public final class PacedTask {
     private final EventLoop loop;
     private final LongSupplier intervalNanos;
+    private final LongSupplier slotDelayNanos;
     private final Runnable task;
     private final Runnable runner = this::runTask;
     private long nextRunNanos;
@@ -20,7 +21,13 @@ public final class PacedTask {
 
     /** Reads {@code intervalNanos} at each run. */
     public PacedTask(EventLoop loop, LongSupplier intervalNanos, Runnable task) {
+        this(loop, intervalNanos, () -> 0, task);
+    }
+
+    /** If {@code slotDelayNanos} is positive at a request, the run waits for that long, whatever the interval. */
+    public PacedTask(EventLoop loop, LongSupplier intervalNanos, LongSupplier slotDelayNanos, Runnable task) {
         this.loop = loop;
+        this.slotDelayNanos = slotDelayNanos;
         this.intervalNanos = intervalNanos;
         this.task = task;
     }
@@ -30,7 +37,8 @@ public final class PacedTask {
             return;
         }
         scheduled = true;
-        long delayNanos = nextRunNanos - loop.getMonotonicNanos();
+        long slotNanos = slotDelayNanos.getAsLong();
+        long delayNanos = slotNanos > 0 ? slotNanos : nextRunNanos - loop.getMonotonicNanos();
         if (delayNanos <= 0) {
             loop.execute(runner);
         } else {

@@ -31,6 +31,17 @@ class BatchingDelayTest {
     }
 
     @Test
+    void manySparseClientsShareCommitsButNoResponseIsDelayed() {
+        delay.addExcessCpuNanos(-SECOND_NANOS);
+        delay.setSparseReadRate(50_000);
+        assertThat(delay.getCommitIntervalNanos()).isEqualTo(2_000_000);
+        assertThat(List.of(delay.getFetchDelayMs(), delay.getPollIntervalNanos(), delay.getCommitIntervalNanos(0)))
+                .containsOnly(0L);
+        delay.setSparseReadRate(1_000);
+        assertThat(delay.getCommitIntervalNanos()).isZero();
+    }
+
+    @Test
     void slowCommitUsesUpTheDelayUnlessNetworkIsCongested() {
         assertThat(delay.computeRemainingFetchDelayMs(8)).isEqualTo(40);
         assertThat(delay.computeRemainingFetchDelayMs(100)).isZero();
@@ -46,5 +57,14 @@ class BatchingDelayTest {
         delay.setNetworkCongested(false);
         delay.addExcessCpuNanos(-SECOND_NANOS);
         assertThat(delay.getFetchDelayMs()).isZero();
+    }
+
+    @Test
+    void pollIntervalDividesTheCommitCycle() {
+        for (int delayMs = 24; delayMs <= 200; delayMs++) {
+            delay.setMaxDelayMs(delayMs);
+            delay.addExcessCpuNanos(SECOND_NANOS);
+            assertThat(8_000_000 % delay.getPollIntervalNanos()).isZero();
+        }
     }
 }

@@ -1,11 +1,14 @@
 package io.epochlog.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacedTaskTest {
     private final ManualLoop loop = new ManualLoop();
@@ -51,6 +54,43 @@ class PacedTaskTest {
     void neverRunsInsideRequest() {
         task.requestRun();
         assertThat(runTimesNanos).isEmpty();
+    }
+
+    @Test
+    void waitsForItsSlotEvenAfterAnIdleInterval() {
+        PacedTask slotTask =
+                new PacedTask(loop, () -> 10, () -> 100 - loop.nowNanos % 100, () -> runTimesNanos.add(loop.nowNanos));
+        for (long requestNanos : List.of(30L, 60L, 730L)) {
+            loop.advanceTo(requestNanos);
+            slotTask.requestRun();
+        }
+        loop.advanceTo(1_000);
+
+        assertThat(runTimesNanos).containsExactly(100L, 800L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "60, 8, 33, 15, 2, 2",
+        "60, 8, 35, 13, 16, 8",
+        "60, 8, 44, 4, 7, 7",
+        "47, 8, 36, 4, 7, 3",
+        "60, 4, 36, 4, 7, 3",
+        "23, 8, 36, 0, 0, 0",
+        "60, 3, 36, 0, 0, 0"
+    })
+    void commitCycleWritesJustAfterItsSends(
+            long delayMs, long configuredMs, long nowMs, long sendMs, long writeMs, long awaitedWriteMs) {
+        BatchingDelay delay = new BatchingDelay();
+        delay.setMaxDelayMs(delayMs);
+        delay.addExcessCpuNanos(MILLISECONDS.toNanos(10_000));
+        loop.advanceTo(MILLISECONDS.toNanos(nowMs));
+
+        CommitCycle cycle = new CommitCycle(loop, delay, MILLISECONDS.toNanos(configuredMs));
+
+        assertThat(cycle.computeSendDelayNanos()).isEqualTo(MILLISECONDS.toNanos(sendMs));
+        assertThat(cycle.computeWriteDelayNanos()).isEqualTo(MILLISECONDS.toNanos(writeMs));
+        assertThat(cycle.computeAwaitedWriteDelayNanos()).isEqualTo(MILLISECONDS.toNanos(awaitedWriteMs));
     }
 
     private static final class ManualLoop implements EventLoop {

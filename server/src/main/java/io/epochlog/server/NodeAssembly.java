@@ -26,6 +26,7 @@ import io.epochlog.server.monitoring.NodeMetrics;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import io.epochlog.server.monitoring.StallMonitor;
 import io.epochlog.server.os.CompilerThreads;
+import io.epochlog.server.os.DataPathThreads;
 import io.epochlog.server.os.NativeCodecs;
 import io.epochlog.server.peer.TcpPeerNetwork;
 import io.epochlog.server.security.NodeSecurity;
@@ -34,6 +35,7 @@ import io.epochlog.storage.AdoptionSettings;
 import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -52,7 +54,7 @@ import org.slf4j.LoggerFactory;
 /** Builds a node from its configuration, on the main thread: first the resources that can be in use, then its role. */
 final class NodeAssembly {
     /** Bounds a stop also if the state thread is stuck. */
-    private static final long STOP_TIMEOUT_MS = 10_000;
+    private static final long STOP_TIMEOUT_MS = 17_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAssembly.class);
     private static final int RECOVERY_LOG_INTERVAL_SECONDS = 5;
@@ -65,11 +67,16 @@ final class NodeAssembly {
     private final NodeRuntime runtime;
     private final MonitoringServer monitoring;
     private volatile @Nullable BrokerNode startedBroker;
+    private volatile Runnable kafkaPortCloser = () -> {};
 
     /** Binds the peer port before anything registers: a refused connection would make the controller fail the broker. */
     NodeAssembly(NodeConfig config, Consumer<Throwable> failureHandler) {
         this.config = config;
         this.failureHandler = failureHandler;
+        if (config.isBroker()) {
+            // On one core, the compiler would otherwise take a quarter of the time until the broker serves.
+            CompilerThreads.lowerPriority();
+        }
         security = NodeSecurity.load(config);
         FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
         metrics = new PrometheusMetrics(config.getMaxSeriesCount());
@@ -113,7 +120,7 @@ final class NodeAssembly {
         BrokerNode broker = startedBroker;
         if (broker != null) {
             CompletableFuture<Boolean> ready = new CompletableFuture<>();
-            stateLoop.execute(() -> broker.prepareStop(() -> ready.complete(true)));
+            stateLoop.execute(() -> broker.prepareStop(kafkaPortCloser, () -> ready.complete(true)));
             if (!ready.completeOnTimeout(false, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                     .join()) {
                 LOGGER.warn("Stopping without a handover after timeoutMs={}", STOP_TIMEOUT_MS);
@@ -149,11 +156,10 @@ final class NodeAssembly {
                 config.applySettings(KafkaApiSettings.DEFAULTS)
                         .withBrokerConfig(config.getEntries())
                         .withSecurity(security.settings()));
-        checkKafkaPortIsFree();
+        List<Integer> kafkaPorts = config.mapListeners((_, listener) -> checkPortIsFree(listener.getKafkaAddress()));
         NativeCodecs.loadCodecs(config.getDataDirectory());
         BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
         startedBroker = broker;
-        CompilerThreads.lowerPriority();
 
         List<IoLoop> networkLoops = new ArrayList<>();
         int threadCount = config.computeNetworkThreadCount(Runtime.getRuntime().availableProcessors());
@@ -161,36 +167,44 @@ final class NodeAssembly {
             networkLoops.add(startIoLoop("network-" + index));
             StallMonitor.monitorLoop(networkLoops.getLast(), metrics);
         }
-        UtilizationSampler.startSampling(runtime.batchingDelay(), stateLoop, networkLoops);
+        if (threadCount > 0) {
+            DataPathThreads.shortenTimeSlices();
+        }
+        (networkLoops.isEmpty() ? List.of(stateLoop) : networkLoops)
+                .forEach(loop -> loop.sampleReads(runtime.metrics()));
+        UtilizationSampler.startSampling(runtime.batchingDelay(), runtime.cpuSaturation(), stateLoop, networkLoops);
         KafkaListener listener = new KafkaListener(
                 stateLoop,
                 networkLoops,
                 config.applySettings(ClientLimits.DEFAULTS).limitToOpenFiles(FileDisk.getAvailableDescriptorCount()),
-                security.clientTls(),
                 metrics,
                 broker::openSession);
         Watchdog watchdog = new Watchdog(metrics);
         if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
-            listener.setAcceptListener(watchdog::trackConnection);
-            watchdog.startProcess(stateLoop, config.getKafkaAddress().getPort());
+            listener.setConnectionTracker(watchdog::trackConnection);
+            watchdog.startProcess(stateLoop, kafkaPorts);
         }
-        int port = listener.bindPort(config.getKafkaAddress());
-        LOGGER.info(
-                "Listening for clients: kafka.port={} network.threads={} tls={} authentication={}",
-                port,
-                threadCount,
-                security.clientTls() != null,
-                config.authenticatesClients());
+        for (NodeSecurity.ClientPort port : security.clientPorts()) {
+            LOGGER.info(
+                    "Listening for clients: kafka.port={} network.threads={} tls={} authentication={} listener={}",
+                    listener.bindPort(port.address(), port.tls(), port.listener()),
+                    threadCount,
+                    port.tls() != null,
+                    !port.listener().anonymous(),
+                    port.listener().name());
+        }
+        kafkaPortCloser = listener::closePort;
         return broker::isServing;
     }
 
-    /** Reports a port in use before the broker has recovered and registered. */
-    private void checkKafkaPortIsFree() {
+    /** Reports a port in use before the broker has recovered and registered. Returns its number. */
+    private static int checkPortIsFree(InetSocketAddress address) {
         try (Socket probe = new Socket()) {
             probe.setReuseAddress(true);
-            probe.bind(config.getKafkaAddress());
+            probe.bind(address);
+            return address.getPort();
         } catch (IOException failure) {
-            throw Sockets.describeBindFailure(config.getKafkaAddress(), "kafka.port", failure);
+            throw Sockets.describeBindFailure(address, "kafka.port", failure);
         }
     }
 

@@ -31,7 +31,7 @@ public final class RecoveryRunner {
     public static ClusterRecovery.Result recoverMetadata(
             Path configFile, Map<Integer, Endpoint> brokers, Set<Integer> lostBrokerIds, long timeoutMs)
             throws IOException, InterruptedException, ExecutionException {
-        NodeConfig config = NodeConfig.readFile(configFile);
+        NodeConfig config = NodeConfig.readConfig(configFile, System.getenv());
         if (config.isBroker()) {
             throw new OperatorException(configFile + " configures a broker; a recovery needs the file of a controller");
         }

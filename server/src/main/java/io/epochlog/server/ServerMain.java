@@ -8,6 +8,8 @@ import io.epochlog.server.monitoring.SwallowedFailureAppender;
 import io.epochlog.server.peer.HostResolver;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The process of one node. Any failure, on any thread, ends it at once: the node recovers as it does after a crash. */
@@ -21,17 +23,18 @@ public final class ServerMain {
         if (arguments.length != 1) {
             haltProcess(new OperatorException("expected one argument: the configuration file"));
         }
-        runNode(Path.of(arguments[0]));
+        runNode(Path.of(arguments[0]), Map.of());
     }
 
-    /** Runs the node that {@code configFile} describes, until the process ends. */
-    public static void runNode(Path configFile) throws InterruptedException {
+    /** Runs the node that {@code configFile} and {@code environment} describe, until the process ends. */
+    public static void runNode(@Nullable Path configFile, Map<String, String> environment) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         try {
             HostResolver.configureJvmCache();
-            Logging.configureLogging();
+            NodeConfig config = NodeConfig.readConfig(configFile, environment);
+            Logging.configureLogging(config.getValue(Catalog.LOG_FORMAT).equals("json"));
             SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);
-            NodeConfig config = NodeConfig.readFile(configFile);
+
             Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));
             NodeAssembly node = new NodeAssembly(config, ServerMain::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));

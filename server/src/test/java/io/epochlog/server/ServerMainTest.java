@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs real processes with the shipped JVM options. */
 @Timeout(120)
@@ -40,6 +42,17 @@ class ServerMainTest {
         Process broker = startNode("node.id=1", "controllers=7@127.0.0.1:" + holdPort(), "rak=a");
 
         assertThat(readOutputAtExit(broker, 2)).singleElement().asString().endsWith("did you mean rack?");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"data.directory=${DATA_DIRECTORY}", "data.directory=TEMP/a,TEMP/b", "advertised.host=localhost:9"
+            })
+    void refusesValueThatItWouldMisread(String template) throws Exception {
+        String entry = template.replace("TEMP", directory.toString());
+        Process broker = startNode("node.id=1", "controllers=7@127.0.0.1:" + holdPort(), entry);
+
+        assertThat(readOutputAtExit(broker, 2)).singleElement().asString().contains(entry.split("=", -1));
     }
 
     @Test
@@ -79,9 +92,10 @@ class ServerMainTest {
         while (!reservedPorts.isEmpty()) {
             reservedPorts.removeLast().close();
         }
+        String entries = String.join("\n", lines);
         Path configFile = Files.writeString(
                 directory.resolve(processes.size() + ".properties"),
-                "data.directory=data\nnode.role=broker\n" + String.join("\n", lines));
+                (entries.contains("data.directory=") ? "" : "data.directory=data\n") + "node.role=broker\n" + entries);
         processes.add(new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@../config/broker.jvm-options",

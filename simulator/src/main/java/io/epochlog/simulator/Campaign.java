@@ -38,9 +38,14 @@ public final class Campaign {
             "metadata_recoveries_total",
             "storage_damage_detections_total",
             "storage_quarantines_total",
+            "storage_epoch_archive_lookups_total",
+            "storage_restored_segment_bytes_total",
             "storage_adopted_bytes_total",
             "storage_discarded_bytes_total",
+            "storage_compaction_removed_bytes_total",
             "group_compactions_total",
+            "transaction_timeouts_total",
+            "transaction_orphans_total",
             CONSUMER_DIVERGENCES);
 
     private final AtomicLong nextSeed;

@@ -133,6 +133,13 @@ final class FaultInjector {
                 repairLater(node::resume);
             }
             case SLOW_DISK -> node.stallLoops(pickElement(NodeSettings.DISK_THREAD_PREFIXES), drawDurationMs());
+            case CPU_SATURATION -> {
+                SimulatedBroker broker = cluster.findBroker(nodeId);
+                if (broker != null) {
+                    broker.setCpuUtilization(100);
+                    simulation.scheduleMs(drawDurationMs(), () -> broker.setCpuUtilization(0));
+                }
+            }
             case FAILED_FSYNC -> node.getDisk().failNextSync();
             case FULL_DISK -> {
                 node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + random.nextInt(100_000));
@@ -166,6 +173,7 @@ final class FaultInjector {
                 latentDamage = true;
                 new FileFaults(cluster, node).makeRandomFileUnreadable();
             }
+            case LOST_MANIFEST -> new FileFaults(cluster, node).deleteManifest();
             case EMPTIED_DISK -> {
                 node.losePower();
                 node.getDisk().wipe();
@@ -192,6 +200,7 @@ final class FaultInjector {
         boolean controller = random.nextInt(4) == 0;
         if (kind == FaultKind.EMPTIED_DISK
                 || kind == FaultKind.ROLLED_BACK_DISK
+                || kind == FaultKind.LOST_MANIFEST
                 || kind == FaultKind.BIT_FLIP
                 || kind == FaultKind.DELETED_FILE
                 || kind == FaultKind.UNREADABLE_FILE) {

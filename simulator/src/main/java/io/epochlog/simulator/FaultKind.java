@@ -10,6 +10,8 @@ enum FaultKind {
     CRASH_AT_FILE_OPERATION,
     PAUSE,
     SLOW_DISK,
+    /** A broker reports no spare CPU time, which delays its joining of ISRs and paces planned moves. */
+    CPU_SATURATION,
     FAILED_FSYNC,
     FULL_DISK,
     ONE_WAY_PARTITION,
@@ -32,6 +34,8 @@ enum FaultKind {
     DELETED_FILE,
     /** EIO on a file that a node reads at its start. */
     UNREADABLE_FILE,
+    /** Both copies of a broker's manifest, after which it restores the segments that match the leaders' logs. */
+    LOST_MANIFEST,
     EMPTIED_DISK,
     ROLLED_BACK_DISK,
     BIT_FLIP,

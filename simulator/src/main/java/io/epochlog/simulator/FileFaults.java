@@ -28,6 +28,12 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
         node.getDisk().getReadFaults().addUnreadableRange(pickPath("EIO on", paths), 0, Integer.MAX_VALUE);
     }
 
+    /** Restarts a broker without either copy of its manifest. */
+    void deleteManifest() {
+        node.kill();
+        node.getDisk().listFiles("manifest.").forEach(node.getDisk()::deleteTree);
+    }
+
     private String pickPath(String action, List<String> paths) {
         String path = paths.get(cluster.getSimulation().getRandom().nextInt(paths.size()));
         cluster.getTimeline().recordEvent(null, action + " path=" + path + " of node=" + node.getNodeId());

@@ -33,7 +33,7 @@ public record NodeSettings(
             StorageSettings.TINY,
             ReplicationSettings.DEFAULTS,
             KafkaApiSettings.DEFAULTS,
-            ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 5_000, 0)),
+            ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 5_000, 0, 0, 0)),
             RaftSettings.DEFAULTS,
             ControllerLayout.THREE);
 
@@ -78,11 +78,12 @@ public record NodeSettings(
         ControllerSettings controller = ControllerSettings.DEFAULTS
                 .withInitialFeatureVersion(variant.initialFeatureVersion())
                 .withLimits(new ControllerSettings.StateLimits(1 << random.nextInt(5), 1_000, 100, 1_000, 1_000))
-                .withLeaderBalance(new ControllerSettings.LeaderBalance(250, random.nextInt(200, 5_000), 16))
+                .withLeaderBalance(new ControllerSettings.LeaderBalance(250, random.nextInt(200, 5_000), 16, 8, 0))
                 .withDistribution(new ControllerSettings.Distribution(
                         random.nextInt(1, 20), random.nextBoolean() ? 500 : 1 << 20, random.nextInt(3) == 0 ? 1 : 32));
         return new NodeSettings(
                 storage.withSegmentSizes(variant.segmentBytes(), storage.chunkBytes())
+                        .withMaxResidentEpochs(variant.maxResidentEpochs())
                         .withAdoption(random.nextBoolean() ? AdoptionSettings.TINY : AdoptionSettings.DEFAULTS),
                 replication,
                 KafkaApiSettings.DEFAULTS,

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 final class ReplicaDamage {
     private static final List<FaultKind> CONFLICTING_KINDS = List.of(
             FaultKind.EMPTIED_DISK,
+            FaultKind.LOST_MANIFEST,
             FaultKind.ROLLED_BACK_DISK,
             FaultKind.BIT_FLIP,
             FaultKind.DELETED_FILE,
@@ -114,8 +115,20 @@ final class ReplicaDamage {
                 }
             }
         }
-        batches.removeIf(batch -> damagedHeaders.contains(batch.header()) || !isCommitted(broker, batch));
+        batches.removeIf(batch -> isDamagedOnAnyBroker(batch) || !isCommitted(broker, batch));
         return batches;
+    }
+
+    /** After compaction, the copies of a batch have different headers, and only their offsets identify them. */
+    private boolean isDamagedOnAnyBroker(StoredBatch batch) {
+        boolean compacted = cluster.getImage().getTopics().stream()
+                .anyMatch(topic -> topic.config().isCompacted());
+        return compacted
+                ? damagedHeaders.stream()
+                        .anyMatch(header ->
+                                BatchHeader.getBaseOffset(header, 0) < BatchHeader.getEndOffset(batch.header(), 0)
+                                        && batch.getBaseOffset() < BatchHeader.getEndOffset(header, 0))
+                : damagedHeaders.contains(batch.header());
     }
 
     /** A file does not say which log a batch belongs to, so the offset must be uncommitted in none of them. */

@@ -2,11 +2,13 @@ package io.epochlog.simulator;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerQuorum;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.testkit.SimulatedDisk;
+import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,12 +157,29 @@ final class RestoreOperator {
 
     /** A forced election can leave a majority of one broker, which may then lose its disk. The command refuses a wrong guess. */
     private void startAttempt() {
+        discardNewCluster();
         recoveringId = cluster.getControllerIds()
                 .get(random.nextInt(cluster.getControllerIds().size()));
         attempt = cluster.startRecovery(
                 recoveringId,
                 isConfirmationOverdue() && random.nextBoolean() ? Set.of(pickBrokerId()) : Set.of(),
                 QUERY_TIMEOUT_MS);
+    }
+
+    /** Follows the advice of controllers that have formed a cluster with an emptied broker. */
+    private void discardNewCluster() {
+        if (!String.valueOf(cluster.findInactiveReason()).contains("formed the new clusterId")) {
+            return;
+        }
+        MetadataImage newImage = cluster.getImage();
+        acknowledgedUserNames.removeAll(newImage.getSecurity().getUserNames());
+        cluster.restoreControllers(Map.of());
+        for (BrokerState broker : newImage.getBrokers()) {
+            SimulatedNode node = simulation.getNode(broker.identity().brokerId());
+            node.kill();
+            node.getDisk().wipe();
+            cluster.startNode(node.getNodeId());
+        }
     }
 
     /** Until the controllers have replicated the recovered log, a fault of one disk can destroy it. */

@@ -41,7 +41,9 @@ public final class SeedRun {
     private final ReplicaChecker checker;
     private final List<FaultKind> kinds;
     private final StorageVariant variant;
+    private final Map<String, String> compactionSettings;
     private final ControllerLayout layout;
+    private final boolean withTransactions;
     private final List<ClientActor> actors = new ArrayList<>();
     private final Set<Long> producerIds = new HashSet<>();
 
@@ -50,7 +52,9 @@ public final class SeedRun {
         random = simulation.getRandom();
         kinds = drawFaultKinds();
         variant = StorageVariant.drawVariant(seed, kinds);
+        compactionSettings = CompactionWorkload.drawTopicSettings(seed, variant);
         layout = ControllerLayout.drawLayout(seed, variant);
+        withTransactions = TransactionWorkload.isEnabled(seed, variant);
         cluster =
                 new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant, layout));
         checker = new ReplicaChecker(cluster);
@@ -82,6 +86,9 @@ public final class SeedRun {
                 .recordEvent(
                         null,
                         "faults=" + kinds + " topic=" + topic.config() + " " + variant + " controllers=" + layout);
+        if (withTransactions) {
+            actors.addAll(TransactionWorkload.startActors(cluster, topic, checker));
+        }
         startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
         simulation.runForMs(300);
 
@@ -143,6 +150,7 @@ public final class SeedRun {
                     default -> Map.<String, String>of();
                 });
         settings.put("max.message.bytes", String.valueOf(ProducerActor.MAX_BATCH_BYTES));
+        settings.putAll(compactionSettings);
         return settings;
     }
 
@@ -256,7 +264,7 @@ public final class SeedRun {
     private void awaitPartitionProgress() {
         // A group's client that asks the failed broker for its coordinator waits out further request timeouts.
         List<ClientActor> committers =
-                actors.stream().filter(CommitterActor.class::isInstance).toList();
+                actors.stream().filter(ClientActor::dependsOnCoordinator).toList();
         actors.removeAll(committers);
         awaitProgress("P5", P5_LIMIT_MS, 50);
         actors.addAll(committers);

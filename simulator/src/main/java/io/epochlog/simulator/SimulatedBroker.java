@@ -20,4 +20,9 @@ public record SimulatedBroker(NodeRuntime runtime, BrokerNode node) {
     public @Nullable PartitionState findState(PartitionId partitionId) {
         return node.getController().getImage().findPartition(partitionId);
     }
+
+    /** Simulated threads use no CPU time, so this sets what the broker measures. */
+    public void setCpuUtilization(int percent) {
+        runtime.cpuSaturation().recordSample(1_000_000_000, 10_000_000L * percent);
+    }
 }

@@ -15,7 +15,12 @@ import java.util.random.RandomGenerator;
  * @param finalizesUpgrade whether an operator raises {@code initialFeatureVersion} during the faults
  * @param segmentBytes one block gives each chunk its own segment; a large value gives indexes of many pages
  */
-record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int segmentBytes, int minPartitionCount) {
+record StorageVariant(
+        int initialFeatureVersion,
+        boolean finalizesUpgrade,
+        int segmentBytes,
+        int minPartitionCount,
+        int maxResidentEpochs) {
     /** The checks of these faults assume the guarantees of the latest version. */
     private static final List<FaultKind> LATEST_VERSION_KINDS =
             List.of(FaultKind.FORCED_ELECTION, FaultKind.CONTROLLER_RESTORE, FaultKind.DAMAGE_ON_ALL_BROKERS);
@@ -35,7 +40,16 @@ record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int s
                 firstVersion ? FeatureVersion.V1 : FeatureVersion.LATEST,
                 firstVersion && random.nextInt(3) > 0,
                 segmentBytes,
-                random.nextInt(40) == 0 ? 16 : 1);
+                random.nextInt(40) == 0 ? 16 : 1,
+                drawMaxResidentEpochs(random, kinds));
+    }
+
+    /** Recovered controllers learn only resident epochs, and need all of a run's to answer for a forced election. */
+    private static int drawMaxResidentEpochs(RandomGenerator random, List<FaultKind> kinds) {
+        return random.nextBoolean()
+                        || kinds.containsAll(List.of(FaultKind.FORCED_ELECTION, FaultKind.CONTROLLER_RESTORE))
+                ? StorageSettings.TINY.maxResidentEpochs()
+                : random.nextInt(2, 5);
     }
 
     /** Runs the cluster for {@code durationMs}. The request is repeated, because it is refused while a node is down. */

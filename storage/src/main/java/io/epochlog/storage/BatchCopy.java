@@ -19,7 +19,7 @@ public record BatchCopy(ByteBuffer bytes, long appendTimeMs, Evidence evidence) 
     }
 
     /** Returns views of {@code batches}, which {@code appendTimes} cover. */
-    static List<BatchCopy> splitVerifiedBatches(ByteBuffer batches, List<AppendTime> appendTimes) {
+    public static List<BatchCopy> splitVerifiedBatches(ByteBuffer batches, List<AppendTime> appendTimes) {
         List<BatchCopy> copies = new ArrayList<>();
         for (int position = 0;
                 position < batches.limit();
@@ -32,23 +32,34 @@ public record BatchCopy(ByteBuffer bytes, long appendTimeMs, Evidence evidence) 
         return copies;
     }
 
-    static BatchCopy createCopy(ByteBuffer batch, List<AppendTime> appendTimes, Evidence evidence) {
+    public static BatchCopy createCopy(ByteBuffer batch, List<AppendTime> appendTimes, Evidence evidence) {
         long baseOffset = BatchHeader.getBaseOffset(batch, 0);
         int runIndex = Search.countPrefix(
                 appendTimes.size() - 1, index -> appendTimes.get(index).endOffset() <= baseOffset);
         return new BatchCopy(batch, appendTimes.get(runIndex).timeMs(), evidence);
     }
 
-    long getBaseOffset() {
+    public long getBaseOffset() {
         return BatchHeader.getBaseOffset(bytes, 0);
     }
 
-    long getEndOffset() {
+    public long getEndOffset() {
         return BatchHeader.getEndOffset(bytes, 0);
     }
 
+    /** Returns whether, by the headers, compaction can have turned {@code other}, which overlaps this batch, into it. */
+    public boolean mayBeCompactionOf(BatchCopy other) {
+        boolean rewritten = (BatchHeader.lacksRecords(bytes, 0) && !GapBatches.isGapBatch(bytes, 0))
+                || (TransactionBatches.isTransactional(other.bytes, 0)
+                        && !TransactionBatches.isTransactional(bytes, 0));
+        return FillerBatches.isFiller(bytes, 0)
+                || (rewritten
+                        && BatchHeader.getProducerId(bytes, 0) == BatchHeader.getProducerId(other.bytes, 0)
+                        && ProducerBatch.readFrom(bytes).equals(ProducerBatch.readFrom(other.bytes)));
+    }
+
     /** Returns whether this is one well-formed batch of the requested epoch that ends within the requested range. */
-    boolean matchesRequest(RangeRequest request) {
+    public boolean matchesRequest(RangeRequest request) {
         return BatchHeader.isIntactBatch(bytes, 0)
                 && BatchHeader.getBatchSize(bytes, 0) == bytes.limit()
                 && BatchHeader.getLeaderEpoch(bytes, 0) == request.epoch()

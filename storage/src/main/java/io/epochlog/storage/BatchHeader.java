@@ -12,7 +12,7 @@ public final class BatchHeader {
     private static final int LEADER_EPOCH_POSITION = 12;
     private static final int MAGIC_POSITION = 16;
     private static final int CHECKSUM_POSITION = 17;
-    static final int ATTRIBUTES_POSITION = 21;
+    public static final int ATTRIBUTES_POSITION = 21;
     private static final int LAST_OFFSET_DELTA_POSITION = 23;
     private static final int BASE_TIMESTAMP_POSITION = 27;
     private static final int MAX_TIMESTAMP_POSITION = 35;
@@ -20,6 +20,7 @@ public final class BatchHeader {
     private static final int PRODUCER_EPOCH_POSITION = 51;
     private static final int FIRST_SEQUENCE_POSITION = 53;
     private static final int COMPRESSION_MASK = 0x07;
+    public static final int LOG_APPEND_TIME_FLAG = 0x08;
     private static final int RECORD_COUNT_POSITION = 57;
 
     private BatchHeader() {}
@@ -47,11 +48,11 @@ public final class BatchHeader {
         return getBaseOffset(buffer, position) + getOffsetCount(buffer, position);
     }
 
-    static int getCompressionId(ByteBuffer buffer, int position) {
+    public static int getCompressionId(ByteBuffer buffer, int position) {
         return buffer.getShort(position + ATTRIBUTES_POSITION) & COMPRESSION_MASK;
     }
 
-    static long getBaseTimestampMs(ByteBuffer buffer, int position) {
+    public static long getBaseTimestampMs(ByteBuffer buffer, int position) {
         return buffer.getLong(position + BASE_TIMESTAMP_POSITION);
     }
 
@@ -86,7 +87,7 @@ public final class BatchHeader {
     }
 
     /** Returns the XOR of the stored and the actual CRC of {@code batch}, which is exactly one batch. */
-    static int computeChecksumDifference(ByteBuffer batch) {
+    public static int computeChecksumDifference(ByteBuffer batch) {
         return computeChecksumDifference(batch.duplicate(), 0, batch.limit(), new CRC32C());
     }
 
@@ -120,9 +121,46 @@ public final class BatchHeader {
                 .equals(right.duplicate().position(CHECKSUM_POSITION));
     }
 
+    /** Returns whether compaction has removed records of the batch, or it never had any. */
+    public static boolean lacksRecords(ByteBuffer buffer, int position) {
+        return getRecordCount(buffer, position) < getOffsetCount(buffer, position);
+    }
+
+    /** P4: returns the largest timestamp that the producer sent. Compaction moves it to the base timestamp when it removes a record. */
+    public static long getOriginalMaxTimestampMs(ByteBuffer buffer, int position) {
+        return lacksRecords(buffer, position)
+                ? getBaseTimestampMs(buffer, position)
+                : getMaxTimestampMs(buffer, position);
+    }
+
+    /** Sets the fields that depend on the records of {@code batch}, which fills its buffer, including its length and CRC. */
+    public static void describeRecords(
+            ByteBuffer batch, int attributes, long baseTimestampMs, long maxTimestampMs, int recordCount) {
+        batch.putInt(LENGTH_POSITION, batch.limit() - LEADER_EPOCH_POSITION)
+                .putShort(ATTRIBUTES_POSITION, (short) attributes)
+                .putLong(BASE_TIMESTAMP_POSITION, baseTimestampMs)
+                .putLong(MAX_TIMESTAMP_POSITION, maxTimestampMs)
+                .putInt(RECORD_COUNT_POSITION, recordCount);
+        batch.putInt(CHECKSUM_POSITION, batch.getInt(CHECKSUM_POSITION) ^ computeChecksumDifference(batch));
+    }
+
     /** Sets the two fields that the leader assigns, which the batch CRC does not cover. */
     public static void assignPosition(ByteBuffer buffer, int position, long baseOffset, int leaderEpoch) {
         buffer.putLong(position, baseOffset).putInt(position + LEADER_EPOCH_POSITION, leaderEpoch);
+    }
+
+    /** Returns whether consumers take the batch's largest timestamp for that of every record. */
+    public static boolean hasLogAppendTime(ByteBuffer buffer, int position) {
+        return (buffer.getShort(position + ATTRIBUTES_POSITION) & LOG_APPEND_TIME_FLAG) != 0;
+    }
+
+    /** Gives the one batch that remains in {@code batch} a log append time. Its records keep the producer's timestamps. */
+    public static void setLogAppendTime(ByteBuffer batch, long timeMs) {
+        int position = batch.position();
+        batch.putShort(position + ATTRIBUTES_POSITION, (short)
+                        (batch.getShort(position + ATTRIBUTES_POSITION) | LOG_APPEND_TIME_FLAG))
+                .putLong(position + MAX_TIMESTAMP_POSITION, timeMs);
+        batch.putInt(position + CHECKSUM_POSITION, getChecksum(batch) ^ computeChecksumDifference(batch.slice()));
     }
 
     /** Returns the offset after the last of the whole batches that remain in {@code batches}, at least one. */

@@ -1,5 +1,7 @@
 package io.epochlog.storage;
 
+import io.epochlog.storage.cache.CachedBatches;
+
 /** Consecutive batches in the tail cache that have one append time. Mutable, so that a caller can reuse it. */
 public final class CachedRun {
     private long baseOffset;
@@ -23,7 +25,7 @@ public final class CachedRun {
         return appendTimeMs;
     }
 
-    void setRange(CachedBatches batches, int firstIndex, int endIndex) {
+    public void setRange(CachedBatches batches, int firstIndex, int endIndex) {
         baseOffset = batches.getBaseOffset(firstIndex);
         endOffset = batches.getBaseOffset(endIndex);
         sizeBytes = (int) (batches.getCumulativeBytes(endIndex) - batches.getCumulativeBytes(firstIndex));

@@ -30,7 +30,7 @@ public final class CompressionCodecs {
         }
     }
 
-    static Compression getCodec(int compressionId) throws RecordFormatException {
+    public static Compression getCodec(int compressionId) throws RecordFormatException {
         if (compressionId > CompressionType.ZSTD.id) {
             throw new RecordFormatException(
                     RecordFormatException.Reason.UNSUPPORTED_CODEC,

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
 
 /** Synced data is missing, unreadable or fails its checksum. */
@@ -15,13 +16,12 @@ public final class DamagedDataException extends Exception {
     }
 
     /** Returns the offsets whose batches or index entries are affected, or null if the damage is not in a segment. */
-    @Nullable
-    OffsetRange getRange() {
+    public @Nullable OffsetRange getRange() {
         return range;
     }
 
     /** Records the affected offsets, cut to {@code segment}, unless they are already known. Returns this exception. */
-    DamagedDataException locateIn(Segment segment, long startOffset, long endOffset) {
+    public DamagedDataException locateIn(Segment segment, long startOffset, long endOffset) {
         if (range == null) {
             range = new OffsetRange(
                     Math.max(startOffset, segment.baseOffset()), Math.min(endOffset, segment.endOffset()));

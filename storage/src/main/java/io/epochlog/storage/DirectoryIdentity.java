@@ -1,6 +1,7 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.storage.file.MirroredRecord;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record DirectoryIdentity(
         int nodeId, UUID directoryId, @Nullable UUID clusterId) {
-    static final MirroredRecord<DirectoryIdentity> FORMAT =
+    public static final MirroredRecord<DirectoryIdentity> FORMAT =
             new MirroredRecord<>(0x454C4944, 1, Codec.deriveFrom(DirectoryIdentity.class));
 
     /** Returns the value that binds WAL checksums to this directory. */
-    long getChecksumSalt() {
+    public long getChecksumSalt() {
         return directoryId.getMostSignificantBits() ^ directoryId.getLeastSignificantBits();
     }
 }

@@ -32,9 +32,11 @@ public final class GapBatches {
         return batches.flip();
     }
 
-    /** No producer can append a batch without records. */
+    /** No producer can append a batch without records, and those that compaction leaves have a producer or are fillers. */
     public static boolean isGapBatch(ByteBuffer buffer, int position) {
-        return BatchHeader.getRecordCount(buffer, position) == 0;
+        return BatchHeader.getRecordCount(buffer, position) == 0
+                && BatchHeader.getProducerId(buffer, position) == BatchHeader.NO_PRODUCER_ID
+                && !FillerBatches.isFiller(buffer, position);
     }
 
     /** Returns the part of {@code batches} before the first gap batch. */

@@ -1,6 +1,9 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.codec.Since;
+import io.epochlog.storage.producer.ProducerBlocks;
+import io.epochlog.storage.producer.ProducerRun;
+import io.epochlog.storage.producer.ProducerSnapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,47 +15,47 @@ import org.jspecify.annotations.Nullable;
  * @param history the entries that start below {@code offset}
  * @param producerState the effect of all batches below {@code offset}, in an encoding that is private to storage
  * @param producerFile if not null, holds that effect instead; see {@link PartitionLog#downloadSnapshot}
+ * @param maxTimestampMs a positive upper bound of the timestamps below {@code offset}, or {@link #UNKNOWN_TIMESTAMP}
  */
 public record LogSnapshot(
         long offset,
         List<EpochEntry> history,
         ByteBuffer producerState,
-        @Since(2) @Nullable ProducerRun producerFile) {
+        @Since(2) @Nullable ProducerRun producerFile,
+        @Since(2) long maxTimestampMs) {
+    /** What feature version 1 decodes. */
+    public static final long UNKNOWN_TIMESTAMP = 0;
+
     public static final LogSnapshot EMPTY = new LogSnapshot(0, List.of(), ByteBuffer.allocate(0));
 
     public LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState) {
-        this(offset, history, producerState, null);
+        this(offset, history, producerState, null, UNKNOWN_TIMESTAMP);
     }
 
-    LogSnapshot withProducers(ProducerRun run) {
+    public LogSnapshot withProducers(ProducerRun run) {
         ByteBuffer content = run.content();
         return content != null
-                ? new LogSnapshot(offset, history, content, null)
-                : new LogSnapshot(offset, history, EMPTY.producerState, run);
+                ? new LogSnapshot(offset, history, content, null, maxTimestampMs)
+                : new LogSnapshot(offset, history, EMPTY.producerState, run, maxTimestampMs);
     }
 
-    ProducerSnapshot toProducerSnapshot() {
-        return producerFile == null
+    public ProducerSnapshot toProducerSnapshot() {
+        ProducerSnapshot producers = producerFile == null
                 ? ProducerSnapshot.createInMemory(offset, producerState)
                 : ProducerSnapshot.createFrom(offset, List.of(producerFile));
+        return producers.withMaxTimestampMs(maxTimestampMs);
     }
 
     /** Returns whether the components can belong to one log, which a snapshot from another node must be checked for. */
     public boolean isWellFormed() {
-        EpochEntry previous = new EpochEntry(-1, 0);
-        for (EpochEntry entry : history) {
-            if (entry.epoch() <= previous.epoch() || entry.startOffset() < previous.startOffset()) {
-                return false;
-            }
-            previous = entry;
-        }
         boolean validFile = producerFile == null
                 || (producerFile.offset() == offset
                         && producerFile.blockCount() > 0
                         && producerFile.entryCount() > 0
                         && producerFile.content() == null);
         return validFile
-                && previous.startOffset() <= offset
+                && EpochHistory.canFollow(new EpochEntry(-1, 0), history)
+                && (history.isEmpty() ? 0 : history.getLast().startOffset()) <= offset
                 && producerState.remaining() % ProducerBlocks.BLOCK_BYTES == 0;
     }
 }

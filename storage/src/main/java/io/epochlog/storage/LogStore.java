@@ -69,6 +69,9 @@ public interface LogStore {
     /** Returns whether the disk is nearly full, so that callers must not append records. */
     boolean isDiskFull();
 
+    /** Returns the free space after the last write. */
+    long getUsableDiskBytes();
+
     /** Returns whether so little of a full disk's reserve is left that consumer groups must not append either. */
     boolean isReserveExhausted();
 

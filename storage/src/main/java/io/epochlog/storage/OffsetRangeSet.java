@@ -8,44 +8,43 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A set of offsets, as disjoint ranges that do not touch. */
-final class OffsetRangeSet {
+public final class OffsetRangeSet {
     private final NavigableMap<Long, OffsetRange> rangesByEndOffset = new TreeMap<>();
 
-    int getRangeCount() {
+    public int getRangeCount() {
         return rangesByEndOffset.size();
     }
 
-    List<OffsetRange> listRanges() {
+    public List<OffsetRange> listRanges() {
         return List.copyOf(rangesByEndOffset.values());
     }
 
     /** Returns the first range of the offsets that are at least {@code offset}. */
-    @Nullable
-    OffsetRange findRangeFrom(long offset) {
+    public @Nullable OffsetRange findRangeFrom(long offset) {
         Map.Entry<Long, OffsetRange> entry = rangesByEndOffset.higherEntry(offset);
         return entry == null
                 ? null
                 : new OffsetRange(Math.max(offset, entry.getValue().startOffset()), entry.getKey());
     }
 
-    boolean containsOffset(long offset) {
+    public boolean containsOffset(long offset) {
         OffsetRange range = findRangeFrom(offset);
         return range != null && range.startOffset() == offset;
     }
 
-    boolean containsRange(OffsetRange range) {
+    public boolean containsRange(OffsetRange range) {
         OffsetRange found = findRangeFrom(range.startOffset());
         return found != null && found.startOffset() == range.startOffset() && found.endOffset() >= range.endOffset();
     }
 
-    void addRange(long startOffset, long endOffset) {
+    public void addRange(long startOffset, long endOffset) {
         if (startOffset < endOffset) {
             OffsetRange union = removeTouchingRanges(startOffset, endOffset);
             putRange(union.startOffset(), union.endOffset());
         }
     }
 
-    void removeRange(long startOffset, long endOffset) {
+    public void removeRange(long startOffset, long endOffset) {
         if (startOffset < endOffset) {
             OffsetRange union = removeTouchingRanges(startOffset, endOffset);
             putRange(union.startOffset(), startOffset);

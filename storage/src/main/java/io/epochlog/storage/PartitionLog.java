@@ -2,7 +2,9 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.cache.Prefetch;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,13 @@ public interface PartitionLog {
 
     long getLogEndOffset();
 
+    /** Returns a batch boundary, at most the high watermark, below which every transaction has a committed marker. */
+    long getStableOffset();
+
+    LogTransactions getTransactions();
+
+    LogCompaction getCompaction();
+
     /** Returns the last epoch of the history and the log end offset. */
     LogPosition getEndPosition();
 
@@ -33,11 +42,18 @@ public interface PartitionLog {
      */
     LogPosition getDurablePosition();
 
-    /** Sets what runs, never inside a call to the store, as later changes of this log become durable. */
+    /** Sets what runs, never inside a call to the store, as changes of this log become durable, earlier ones included. */
     void setDurabilityListener(@Nullable Runnable listener);
 
     /** Returns a live view. */
     EpochHistory getEpochHistory();
+
+    /**
+     * Runs {@code task} inside the call. If it throws {@link EpochsNotLoadedException}, runs it again once the archive is loaded, or
+     * runs {@code onFailure} if that is unreadable for now. The task must therefore be repeatable up to its last lookup, and check
+     * that it is still due.
+     */
+    void runWithEpochHistory(Runnable task, Runnable onFailure);
 
     /**
      * R15: removes the history entries that start below every stored batch, except for the last {@code keptCount}, which is
@@ -74,10 +90,13 @@ public interface PartitionLog {
      */
     void append(ByteBuffer batches, long appendTimeMs);
 
-    /**
-     * Loads the memory that appending a batch of {@code producerId} will use, and has no other effect. Consecutive calls for
-     * several logs overlap their CPU cache misses, which appends are too long to do (journal/replication-path.md).
-     */
+    /** Returns the objects that {@code access} uses, for {@link Prefetch}. They never change. */
+    List<Object> listWorkingSet(LogAccess access);
+
+    /** Loads the index entries that a read of the latest batches uses. Has no other effect. */
+    void prefetchTail();
+
+    /** Loads the table entries that appending a batch of {@code producerId} uses. Has no other effect. */
     void prefetchAppend(long producerId);
 
     /**
@@ -117,7 +136,7 @@ public interface PartitionLog {
     @Nullable
     ByteBuffer readCached(long offset, long endOffset, int maxBytes);
 
-    /** Returns the size of what {@link #readCached} would return, or -1 for null. */
+    /** Returns the size of what {@link #readCached} would return, or -1 for null and where {@link LogCompaction#readRecords} is needed. */
     int measureCached(long offset, long endOffset, int maxBytes);
 
     /**
@@ -163,4 +182,13 @@ public interface PartitionLog {
      * The parameters {@code quarantine} and {@code onApplied} are as in {@link #truncate}.
      */
     void installSnapshot(LogSnapshot snapshot, boolean quarantine, Runnable onApplied);
+
+    /** Returns whether a segment that was quarantined with the manifest's loss may continue this log. */
+    boolean canRestoreSegments();
+
+    /**
+     * Appends such segments, and raises the high watermark, as far as {@code source} holds the same batches committed in epochs
+     * up to {@code maxEpoch}. The caller makes no other change to this log until {@code onComplete} runs or {@code canceled} is true.
+     */
+    void restoreSegments(RepairSource source, int maxEpoch, BooleanSupplier canceled, Runnable onComplete);
 }

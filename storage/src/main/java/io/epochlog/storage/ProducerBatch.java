@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.storage.producer.ProducerEntry;
 import java.nio.ByteBuffer;
 
 /** The producer epoch, sequences and offsets of one batch. Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
@@ -19,21 +20,21 @@ public record ProducerBatch(short epoch, int firstSequence, int recordCount, lon
         return epoch != other.epoch ? Short.compare(epoch, other.epoch) : other.getIndex(firstSequence);
     }
 
-    int getLastSequence() {
+    public int getLastSequence() {
         return ProducerEntry.addToSequence(firstSequence, recordCount - 1);
     }
 
-    long getEndOffset() {
+    public long getEndOffset() {
         return baseOffset + recordCount;
     }
 
     /** Returns the distance from the first sequence to {@code sequence}, negative for the preceding 2^30 sequences. */
-    int getIndex(int sequence) {
+    public int getIndex(int sequence) {
         return ((sequence - firstSequence) << 1) >> 1;
     }
 
     /** Returns the number of sequences that both batches have, whatever their epochs. */
-    int countSharedSequences(ProducerBatch other) {
+    public int countSharedSequences(ProducerBatch other) {
         long otherIndex = getIndex(other.firstSequence);
         return (int) Math.max(0, Math.min(recordCount, otherIndex + other.recordCount) - Math.max(0, otherIndex));
     }

@@ -1,6 +1,8 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.log.StoreContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

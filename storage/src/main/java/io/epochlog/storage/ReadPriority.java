@@ -16,7 +16,7 @@ public enum ReadPriority {
     }
 
     /** Returns for how long after its submission later reads can overtake a read. The limit prevents starvation. */
-    long getMaxYieldMs() {
+    public long getMaxYieldMs() {
         return maxYieldMs;
     }
 }

@@ -10,8 +10,21 @@ public sealed interface ReadResult {
         return this instanceof Batches result ? result.batches() : ByteBuffer.allocate(0);
     }
 
+    /** Lets a later read overwrite the batches. The call is optional: it only saves an allocation. */
+    default void releaseBuffer() {}
+
     /** At least one whole batch, with verified checksums, and the stamps that cover them. */
-    record Batches(ByteBuffer batches, List<AppendTime> appendTimes) implements ReadResult {}
+    record Batches(ByteBuffer batches, List<AppendTime> appendTimes, Runnable releaseTask) implements ReadResult {
+        /** Creates a result whose buffer is not reused. */
+        public Batches(ByteBuffer batches, List<AppendTime> appendTimes) {
+            this(batches, appendTimes, () -> {});
+        }
+
+        @Override
+        public void releaseBuffer() {
+            releaseTask.run();
+        }
+    }
 
     /** Why a read returned no batch. No value permits the caller to skip the offset. */
     enum Failure implements ReadResult {

@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
 import java.io.Closeable;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -11,6 +11,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,13 @@ public final class RecordCursor implements Closeable {
     private long timestampMs;
     private int offsetDelta;
 
+    /** Receives a key in parts, which are valid during the call. */
+    public interface KeySink {
+        void addKeyPart(byte[] bytes, int position, int length);
+    }
+
     /** Opens a validated batch that fills a heap buffer. */
-    RecordCursor(ByteBuffer batch) throws RecordFormatException {
+    public RecordCursor(ByteBuffer batch) throws RecordFormatException {
         this(new byte[isCompressed(batch) ? BUFFER_BYTES : 0], BufferSupplier.NO_CACHING, Integer.MAX_VALUE);
         openBatch(batch);
     }
@@ -80,7 +86,7 @@ public final class RecordCursor implements Closeable {
     }
 
     /** Returns how many bytes of records were consumed. */
-    long getPosition() {
+    public long getPosition() {
         return bufferPosition + position;
     }
 
@@ -93,7 +99,7 @@ public final class RecordCursor implements Closeable {
     }
 
     /** Returns the size of the current record's unconsumed content. */
-    int getContentBytes() {
+    public int getContentBytes() {
         return (int) (recordEndPosition - getPosition());
     }
 
@@ -109,9 +115,9 @@ public final class RecordCursor implements Closeable {
         offsetDelta = readVarint();
     }
 
-    /** Requires that the fields of the content fill the record's declared size. */
-    public void validateContent() throws RecordFormatException {
-        skipNullableField(); // Key.
+    /** Requires that the fields of the content fill the record's declared size. Returns whether it has a key. */
+    public boolean validateContent() throws RecordFormatException {
+        boolean hasKey = skipNullableField();
         skipNullableField(); // Value.
         int headerCount = readVarint();
         if (headerCount < 0) {
@@ -125,13 +131,35 @@ public final class RecordCursor implements Closeable {
             throw new RecordFormatException("the record at index=" + offsetDelta + " declares endPosition="
                     + recordEndPosition + " but has endPosition=" + getPosition());
         }
+        return hasKey;
     }
 
-    void skipContent() throws RecordFormatException {
+    /** Consumes the key, the first field of the content, into {@code sink}. Returns false for a null key. */
+    public boolean readKey(KeySink sink) throws RecordFormatException {
+        int keyLength = readVarint();
+        for (int remainingLength = keyLength; remainingLength > 0; ) {
+            int length = requireBytes(remainingLength);
+            sink.addKeyPart(bytes, position, length);
+            position += length;
+            remainingLength -= length;
+        }
+        return keyLength >= 0;
+    }
+
+    /** Consumes a key or a value, and returns false if it is null. */
+    public boolean skipNullableField() throws RecordFormatException {
+        int fieldLength = readVarint();
+        if (fieldLength != -1) {
+            skipBytes(fieldLength);
+        }
+        return fieldLength != -1;
+    }
+
+    public void skipContent() throws RecordFormatException {
         skipBytes(getContentBytes());
     }
 
-    void skipRecords(int recordCount) throws RecordFormatException {
+    public void skipRecords(int recordCount) throws RecordFormatException {
         for (int index = 0; index < recordCount; index++) {
             beginRecord();
             skipContent();
@@ -139,7 +167,7 @@ public final class RecordCursor implements Closeable {
     }
 
     /** Consumes the content of both current records, and returns whether it is equal. */
-    boolean compareContent(RecordCursor other) throws RecordFormatException {
+    public boolean compareContent(RecordCursor other) throws RecordFormatException {
         boolean equal = getContentBytes() == other.getContentBytes();
         while (equal && getContentBytes() > 0) {
             int length = other.requireBytes(requireBytes(getContentBytes()));
@@ -153,7 +181,7 @@ public final class RecordCursor implements Closeable {
         return equal;
     }
 
-    long computeContentChecksum() throws RecordFormatException {
+    public long computeContentChecksum() throws RecordFormatException {
         CRC32C checksum = new CRC32C();
         while (getContentBytes() > 0) {
             int length = requireBytes(getContentBytes());
@@ -163,7 +191,18 @@ public final class RecordCursor implements Closeable {
         return checksum.getValue();
     }
 
-    void copyContent(OutputStream target) throws IOException {
+    /** Consumes the content, and writes the whole record for a batch with {@code newBaseTimestampMs}. */
+    public void copyRecord(long newBaseTimestampMs, int newOffsetDelta, DataOutputStream target) throws IOException {
+        long timestampDelta = timestampMs - newBaseTimestampMs;
+        ByteUtils.writeVarint(
+                1
+                        + ByteUtils.sizeOfVarlong(timestampDelta)
+                        + ByteUtils.sizeOfVarint(newOffsetDelta)
+                        + getContentBytes(),
+                target);
+        target.writeByte(0); // Attributes.
+        ByteUtils.writeVarlong(timestampDelta, target);
+        ByteUtils.writeVarint(newOffsetDelta, target);
         while (getContentBytes() > 0) {
             int length = requireBytes(getContentBytes());
             target.write(bytes, position, length);
@@ -206,13 +245,6 @@ public final class RecordCursor implements Closeable {
 
     private static RecordFormatException createCodecError(Exception cause) {
         return new RecordFormatException("the records cannot be decompressed: " + cause);
-    }
-
-    private void skipNullableField() throws RecordFormatException {
-        int length = readVarint();
-        if (length != -1) {
-            skipBytes(length);
-        }
     }
 
     private void skipBytes(int length) throws RecordFormatException {

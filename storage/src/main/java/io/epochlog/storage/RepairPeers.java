@@ -24,4 +24,7 @@ public interface RepairPeers {
      * @param lackingBrokerIds the replicas whose logs do not include the batch
      */
     boolean mustDiscardSuffix(PartitionId partitionId, int batchEpoch, List<Integer> lackingBrokerIds);
+
+    /** Reports that every assigned replica has answered, and none has the committed batch at {@code offset}. */
+    default void handleLostBatch(PartitionId partitionId, long offset) {}
 }

@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RepairSource {
     void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback);
+
+    /** The result is also null unless the request's position is in the replica's log, and the range committed and readable. */
+    void readDigest(DigestRequest request, Consumer<@Nullable RangeDigest> callback);
+
+    void readEpochHistory(PartitionId partitionId, Consumer<@Nullable List<EpochEntry>> callback);
 
     /** Reads the state as of the requester's {@code logStartOffset}, or of the replica's first stored offset if that is higher. */
     void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback);

@@ -9,6 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param lost whether the reason is that its own producer state is damaged, or that its log does not reach the offset
  */
 public record SnapshotCopy(@Nullable LogSnapshot snapshot, boolean lost) {
-    static final SnapshotCopy UNAVAILABLE = new SnapshotCopy(null, false);
-    static final SnapshotCopy LOST = new SnapshotCopy(null, true);
+    public static final SnapshotCopy UNAVAILABLE = new SnapshotCopy(null, false);
+    public static final SnapshotCopy LOST = new SnapshotCopy(null, true);
 }

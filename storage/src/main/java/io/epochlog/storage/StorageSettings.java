@@ -1,6 +1,8 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.segment.SegmentPolicy;
 
 /**
  * Sizes and intervals of a {@link WalLogStore}. Any of them may change between restarts.
@@ -15,7 +17,9 @@ import io.epochlog.runtime.disk.Disk;
  * @param segmentBytes size of a full segment; see {@link SegmentPolicy}
  * @param chunkBytes segment bytes per checksum and index entry
  * @param maxResidentProducers producer entries in memory, over all logs
+ * @param maxResidentEpochs entries of one log's epoch history in memory; see {@link EpochArchive}
  * @param producerSnapshotIntervalBatches batches of one log between its producer snapshots
+ * @param maxCompactionKeys keys that one compaction pass indexes, at 32 bytes each outside the heap
  * @param diskReserveBytes free space below which the disk counts as full; capped at an eighth of the disk
  * @param retryDelayMs delay before a failed write is retried, and interval of space checks while the disk is full
  * @param adoption which batches stay in their WAL file
@@ -33,14 +37,16 @@ public record StorageSettings(
         int writerThreadCount,
         int readerThreadCount,
         int maxResidentProducers,
+        int maxResidentEpochs,
         int producerSnapshotIntervalBatches,
+        int maxCompactionKeys,
         long diskReserveBytes,
         long retryDelayMs,
         AdoptionSettings adoption) {
     private static final int SPARSE_FILE_FACTOR = 4;
     private static final int MIB = 1 << 20;
 
-    static final int MAX_CHUNK_BYTES = 16 * MIB;
+    public static final int MAX_CHUNK_BYTES = 16 * MIB;
 
     public static final StorageSettings DEFAULTS = new StorageSettings(
             480L * MIB,
@@ -49,13 +55,15 @@ public record StorageSettings(
             5_000,
             16 * MIB,
             32L * MIB,
-            4_000_000,
+            8_000_000,
             1024 * MIB,
             128 * 1024,
             4,
             2,
             6_500_000,
+            512,
             8_192,
+            4 * MIB,
             1024L * MIB,
             250,
             AdoptionSettings.DEFAULTS);
@@ -74,7 +82,9 @@ public record StorageSettings(
             2,
             1,
             4,
+            512,
             8,
+            24,
             256 * 1024,
             50,
             AdoptionSettings.DEFAULTS);
@@ -92,7 +102,9 @@ public record StorageSettings(
         checkRange("writerThreadCount", writerThreadCount, 1, 64);
         checkRange("readerThreadCount", readerThreadCount, 1, 64);
         checkRange("maxResidentProducers", maxResidentProducers, 1, Integer.MAX_VALUE);
+        checkRange("maxResidentEpochs", maxResidentEpochs, 2, MIB);
         checkRange("producerSnapshotIntervalBatches", producerSnapshotIntervalBatches, 1, MIB);
+        checkRange("maxCompactionKeys", maxCompactionKeys, 1, Integer.MAX_VALUE);
         checkRange("diskReserveBytes", diskReserveBytes, 0, Long.MAX_VALUE);
         checkRange("retryDelayMs", retryDelayMs, 1, Integer.MAX_VALUE);
         if (Integer.bitCount(cacheBlockBytes) != 1) {
@@ -110,18 +122,23 @@ public record StorageSettings(
     }
 
     /** Returns the capacity of a WAL file that is expected to be adopted. Several fit between two checkpoints. */
-    int getSparseWalFileBytes() {
+    public int getSparseWalFileBytes() {
         long capacityBytes =
                 Math.min((long) walFileBytes * SPARSE_FILE_FACTOR, checkpointIntervalBytes / SPARSE_FILE_FACTOR);
         return (int) FileIo.alignUp(Math.clamp(capacityBytes, 1, 1024 * MIB));
     }
 
     public StorageSettings withSegmentSizes(int newSegmentBytes, int newChunkBytes) {
-        return copyWith(cacheBytes, checkpointIntervalBytes, newSegmentBytes, newChunkBytes, adoption);
+        return copyWith(
+                cacheBytes, checkpointIntervalBytes, newSegmentBytes, newChunkBytes, maxResidentEpochs, adoption);
+    }
+
+    public StorageSettings withMaxResidentEpochs(int epochCount) {
+        return copyWith(cacheBytes, checkpointIntervalBytes, segmentBytes, chunkBytes, epochCount, adoption);
     }
 
     StorageSettings copyWith(long newCacheBytes, long newIntervalBytes, AdoptionSettings newAdoption) {
-        return copyWith(newCacheBytes, newIntervalBytes, segmentBytes, chunkBytes, newAdoption);
+        return copyWith(newCacheBytes, newIntervalBytes, segmentBytes, chunkBytes, maxResidentEpochs, newAdoption);
     }
 
     private StorageSettings copyWith(
@@ -129,6 +146,7 @@ public record StorageSettings(
             long newIntervalBytes,
             int newSegmentBytes,
             int newChunkBytes,
+            int newMaxResidentEpochs,
             AdoptionSettings newAdoption) {
         return new StorageSettings(
                 newCacheBytes,
@@ -143,7 +161,9 @@ public record StorageSettings(
                 writerThreadCount,
                 readerThreadCount,
                 maxResidentProducers,
+                newMaxResidentEpochs,
                 producerSnapshotIntervalBatches,
+                maxCompactionKeys,
                 diskReserveBytes,
                 retryDelayMs,
                 newAdoption);

@@ -4,6 +4,14 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.manifest.EpochArchiveFiles;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.recovery.StoreLoader;
+import io.epochlog.storage.segment.SegmentReader;
+import io.epochlog.storage.wal.WalEntry;
+import io.epochlog.storage.wal.WalFrames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -11,12 +19,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A read-only view of a stopped broker's data directory, as recovery would find it. Never modifies or creates a file.
  * Confined to one thread; every method blocks.
  */
 public final class StoreInspector {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreInspector.class);
     private static final int READ_BYTES = 1 << 20;
 
     private final Disk disk;
@@ -78,7 +89,7 @@ public final class StoreInspector {
                         log.getLogEndOffset(),
                         log.getSizeBytes(),
                         log.getStoredLog().segments().size(),
-                        log.getHistory().getEntries()))
+                        readHistory(log)))
                 .toList();
     }
 
@@ -138,6 +149,18 @@ public final class StoreInspector {
         return disk.listDirectory(DataDirectory.QUARANTINE);
     }
 
+    /** Omits the entries of a damaged archive. */
+    private List<EpochEntry> readHistory(LogState log) {
+        EpochHistory history = log.getHistory();
+        try {
+            return EpochArchiveFiles.readEntries(disk, log.getPartitionId(), history.findArchive())
+                    .appendEntries(history.getResidentEntries());
+        } catch (DamagedDataException e) {
+            LOG.error("Damaged epoch history in partition={}: {}", log.getPartitionId(), e.getMessage());
+            return history.getResidentEntries();
+        }
+    }
+
     private ByteBuffer readBatches(LogState log, long offset) throws IOException {
         ByteBuffer cached = log.readCached(loader.getCache().getView(), offset, log.getLogEndOffset(), READ_BYTES);
         try {
@@ -163,6 +186,13 @@ public final class StoreInspector {
                         type,
                         install.partitionId(),
                         "offset=" + install.snapshot().offset());
+            case WalEntry.AttachSegment attach ->
+                new WalRecord(
+                        type,
+                        attach.partitionId(),
+                        "endOffset=" + attach.segment().endOffset());
+            case WalEntry.SetCompaction change ->
+                new WalRecord(type, change.partitionId(), change.state().toString());
             case WalEntry.DeleteLog delete -> new WalRecord(type, delete.partitionId(), "");
             case WalEntry.MarkDamaged mark -> new WalRecord(type, mark.partitionId(), "");
             case WalEntry.RaiseFeatureVersion raise ->

@@ -6,7 +6,27 @@ import io.epochlog.metadata.WalPosition;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.storage.compaction.Compactor;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.file.DiskThreads;
+import io.epochlog.storage.log.AppendStallTracker;
+import io.epochlog.storage.log.StorageMetrics;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.log.StoreState;
+import io.epochlog.storage.log.WalPartitionLog;
 import io.epochlog.storage.maintenance.ActiveFiles;
+import io.epochlog.storage.maintenance.CheckpointSchedule;
+import io.epochlog.storage.maintenance.Checkpointer;
+import io.epochlog.storage.maintenance.DirectoryMonitor;
+import io.epochlog.storage.maintenance.LocalRepairSource;
+import io.epochlog.storage.maintenance.LostSegmentMonitor;
+import io.epochlog.storage.maintenance.MissingSegmentSearch;
+import io.epochlog.storage.maintenance.Scrubber;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.recovery.StoreRecovery;
+import io.epochlog.storage.wal.WalEntry;
+import io.epochlog.storage.wal.WalWriter;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -28,6 +48,7 @@ public final class WalLogStore implements LogStore {
     private final StoreJournal journal;
     private final StoreState state;
     private final WalWriter wal;
+    private final Compactor compactor;
     private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
     private final AppendStallTracker stallTracker = new AppendStallTracker();
     private DirectoryIdentity identity;
@@ -39,6 +60,9 @@ public final class WalLogStore implements LogStore {
         state = journal.getState();
         wal = journal.getWal();
         state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
+        compactor = new Compactor(context, journal, this::getOrCreateLog);
+        journal.setCompactionObserver(compactor::reviewLog);
+        state.getLogs().forEach(compactor::reviewLog);
     }
 
     /**
@@ -49,17 +73,19 @@ public final class WalLogStore implements LogStore {
      */
     public static WalLogStore open(NodeRuntime runtime, StorageSettings settings) throws IOException {
         long startMs = runtime.loop().getMonotonicMs();
+        boolean hadIdentityCopy = IdentityFiles.hasCopy(runtime.disk());
         DirectoryIdentity identity = DataDirectory.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
                 runtime.loop(),
                 runtime.batchingDelay(),
+                runtime.cpuSaturation(),
                 runtime.disk(),
                 settings,
                 new DiskThreads(runtime, settings, metrics),
                 metrics,
                 new ActiveFiles(runtime.disk()));
-        StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
+        StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity, hadIdentityCopy);
         StoreJournal journal = new StoreJournal(context, identity, recovery.loader());
         recovery.damage().forEach(journal.getRepairs()::restoreMarks);
         WalLogStore store = new WalLogStore(context, identity, journal);
@@ -92,11 +118,14 @@ public final class WalLogStore implements LogStore {
     public void startRepairs(RepairPeers peers, ScrubSettings settings, Metrics metrics) {
         Scrubber scrubber = new Scrubber(context, journal, settings, metrics);
         scrubber.start();
+        journal.getArchiveRepair().setPeers(peers);
+        journal.getRestorer().findFiles();
         journal.getRepairs().startRepairs(peers, scrubber::requestSave);
         metrics.registerGauge(
                 "storage_damaged_ranges",
                 "Damaged ranges and producer snapshots that are not repaired yet",
-                journal.getRepairs()::countDamagedRanges);
+                () -> journal.getRepairs().countDamagedRanges()
+                        + journal.getArchiveRepair().countDamagedArchives());
     }
 
     @Override
@@ -218,6 +247,11 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public long getUsableDiskBytes() {
+        return journal.getDiskSpace().getUsableBytes();
+    }
+
+    @Override
     public boolean isDiskFull() {
         return journal.getDiskSpace().isDiskFull();
     }
@@ -262,6 +296,10 @@ public final class WalLogStore implements LogStore {
     }
 
     private void registerGauges(Metrics metrics) {
+        metrics.registerGauge(
+                "storage_compaction_pending_logs",
+                "Logs whose compaction pass is due or running",
+                compactor::countPendingLogs);
         metrics.registerGauge(
                 "storage_disk_usable_bytes", "Free space after the last write", journal.getDiskSpace()::getUsableBytes);
         metrics.registerGauge(

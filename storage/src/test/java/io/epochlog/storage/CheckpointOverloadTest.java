@@ -3,6 +3,7 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.storage.TestBatches.Sequence;
+import io.epochlog.storage.maintenance.CheckpointPacer;
 import org.junit.jupiter.api.Test;
 
 class CheckpointOverloadTest {
@@ -43,6 +44,18 @@ class CheckpointOverloadTest {
         fixture.waitUntil(() -> fixture.getCount("checkpoints") == 2);
 
         assertThat(measureIntervalBytes()).isBetween(CACHE_BYTES / 2, CACHE_BYTES / 2 + 2 * VALUE_BYTES);
+        assertThat(measureIntervalBytes()).isGreaterThanOrEqualTo(INTERVAL_BYTES);
+    }
+
+    @Test
+    void checkpointStartsBelowHalfTheCacheOnlyWhileCpuTimeIsShort() {
+        fixture.openStore();
+        fixture.getLog().startEpoch(1);
+
+        fixture.cpuSaturation.recordSample(1_000_000_000, 900_000_000);
+        assertThat(measureIntervalBytes()).isBetween(CACHE_BYTES * 2 / 5, CACHE_BYTES / 2);
+
+        fixture.cpuSaturation.recordSample(1_000_000_000, 800_000_000);
         assertThat(measureIntervalBytes()).isGreaterThanOrEqualTo(INTERVAL_BYTES);
     }
 

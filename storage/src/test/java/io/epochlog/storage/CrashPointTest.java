@@ -7,6 +7,8 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.manifest.LogImage;
 import io.epochlog.storage.manifest.ManifestWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;

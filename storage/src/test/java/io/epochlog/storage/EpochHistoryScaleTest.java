@@ -3,10 +3,16 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.manifest.Checkpoint;
+import io.epochlog.storage.manifest.LogImage;
 import io.epochlog.storage.manifest.ManifestReader;
 import io.epochlog.storage.manifest.ManifestWriter;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.segment.StoredLog;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,16 +29,27 @@ class EpochHistoryScaleTest {
     @Test
     void yearOfEpochsIsCompactAndOneMoreCostsLittle() throws Exception {
         writeManifest();
+        fixture.openStore();
+        startEpochs(EPOCH_COUNT);
+        fixture.restartAfterPowerLoss();
+        fixture.forceCheckpoint();
+        fixture.node.kill();
+        // The stopped store stays reachable, so that its collection does not offset the new one's heap.
+        LogStore stoppedStore = fixture.store;
         long initialHeapBytes = measureHeapBytes();
         long startNanos = System.nanoTime();
         fixture.openStore();
         long openMs = (System.nanoTime() - startNanos) / 1_000_000;
-        long snapshotBytes = startEpochs(EPOCH_COUNT);
-        long entryBytes = startEpochs(EPOCH_COUNT + 1) - snapshotBytes;
+        lookUpOldestEpochs();
+        long heapBytes = measureHeapBytes() - initialHeapBytes;
+        Reference.reachabilityFence(stoppedStore);
+        long snapshotBytes = startEpochs(EPOCH_COUNT + 1);
+        long entryBytes = startEpochs(EPOCH_COUNT + 2) - snapshotBytes;
         System.out.printf(
                 "heapBytes=%d openMs=%d snapshotBytes=%d entryBytes=%d%n",
-                measureHeapBytes() - initialHeapBytes, openMs, snapshotBytes, entryBytes);
-        assertThat(snapshotBytes).isLessThan(5L * LOG_COUNT * EPOCH_COUNT);
+                heapBytes, openMs, snapshotBytes, entryBytes);
+        assertThat(heapBytes).isLessThan(2L * LOG_COUNT * EPOCH_COUNT);
+        assertThat(snapshotBytes).isLessThan(5L * LOG_COUNT * fixture.settings.maxResidentEpochs());
         assertThat(entryBytes).isBetween(1L, 200L * LOG_COUNT);
         fixture.restartAfterPowerLoss();
         assertEpochEnds(0);
@@ -40,13 +57,14 @@ class EpochHistoryScaleTest {
         fixture.store
                 .listPartitions()
                 .forEach(partitionId -> fixture.observeLog(partitionId).pruneEpochHistory(64));
-        startEpochs(EPOCH_COUNT + 2);
+        startEpochs(EPOCH_COUNT + 3);
         fixture.restartAfterPowerLoss();
 
-        long prunedBytes = startEpochs(EPOCH_COUNT + 3);
+        long prunedBytes = startEpochs(EPOCH_COUNT + 4);
         System.out.println("prunedSnapshotBytes=" + prunedBytes);
         assertThat(prunedBytes).isLessThan(500L * LOG_COUNT);
         assertEpochEnds(EPOCH_COUNT - 64);
+        assertThat(fixture.listFiles(".epochs")).isEmpty();
         assertThat(fixture.store.getDiskReport().damagedPartitions()).isEmpty();
     }
 
@@ -75,10 +93,20 @@ class EpochHistoryScaleTest {
     }
 
     private void assertEpochEnds(int firstEpoch) {
-        PartitionLog log = fixture.getLog();
-        for (int epoch = firstEpoch; epoch < EPOCH_COUNT; epoch++) {
-            assertThat(log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
-                    .isEqualTo(new LogPosition(epoch, (epoch + 1) * RECORDS_PER_EPOCH));
+        long endOffset = fixture.getLog().getLogEndOffset();
+        IntStream.range(firstEpoch, EPOCH_COUNT).forEach(epoch -> {
+            LogPosition end = fixture.lookUpEpochs(history -> history.findEpochEnd(epoch, endOffset));
+            assertThat(end).isEqualTo(new LogPosition(epoch, (epoch + 1) * RECORDS_PER_EPOCH));
+        });
+    }
+
+    private void lookUpOldestEpochs() {
+        for (PartitionId partitionId : fixture.store.listPartitions()) {
+            PartitionLog log = fixture.observeLog(partitionId);
+            int epoch = fixture.<Integer>awaitResult(callback -> log.runWithEpochHistory(
+                    () -> callback.accept(log.getEpochHistory().findEpochAt(RECORDS_PER_EPOCH)),
+                    () -> callback.accept(-1)));
+            assertThat(epoch).isEqualTo(1);
         }
     }
 

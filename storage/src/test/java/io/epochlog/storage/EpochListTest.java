@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.storage.log.EpochList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

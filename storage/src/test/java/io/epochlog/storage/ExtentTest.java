@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.recovery.QuarantineWriter;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,7 +42,9 @@ class ExtentTest {
             2,
             1,
             4,
+            512,
             8,
+            24,
             0,
             50,
             new AdoptionSettings(5_000, 50));

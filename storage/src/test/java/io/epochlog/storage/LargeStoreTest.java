@@ -3,6 +3,7 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.epochlog.storage.manifest.LogImage;
 import io.epochlog.testkit.AccessCounts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -59,7 +60,7 @@ class LargeStoreTest {
         assertEqualWork(measureCosts(30, 1_000, 1).checkpoint(), day.checkpoint());
     }
 
-    /** A large batch is found by the third read, which returns its header, and takes a fourth from its extent. */
+    /** The summary, a page of the index, and then the chunk or a large batch's extent. */
     @ParameterizedTest
     @ValueSource(ints = {1_000, 40_000})
     void lookupTakesThreeReads(int batchBytes) throws IOException {
@@ -101,8 +102,7 @@ class LargeStoreTest {
             assertThat(lookup).isEqualTo(new TimestampLookup.Found(firstOffset + index, END_TIME_MS + 1 + index, 1));
             readCounts.add(counts.getReadCount());
         }
-        assertThat(Collections.max(readCounts))
-                .isEqualTo(batchBytes < AdoptionSettings.DEFAULTS.minBatchBytes() ? 3 : 4);
+        assertThat(Collections.max(readCounts)).isEqualTo(3);
     }
 
     private static void assertEqualWork(CheckpointCost month, CheckpointCost day) {

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.storage.manifest.Checkpoint;
+import io.epochlog.storage.manifest.LogImage;
 import io.epochlog.storage.manifest.ManifestReader;
 import io.epochlog.storage.manifest.ManifestWriter;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.recovery.StoreLoader;
+import io.epochlog.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -231,6 +231,16 @@ final class ModelChecker {
             }
 
             @Override
+            public void readDigest(DigestRequest request, Consumer<@Nullable RangeDigest> callback) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public void readEpochHistory(PartitionId partitionId, Consumer<@Nullable List<EpochEntry>> callback) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
             public void readSnapshot(
                     PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
                 throw new UnsupportedOperationException();

@@ -43,6 +43,16 @@ record ModelPeer(EventLoop loop, IntFunction<ModelLog> models) implements Repair
     }
 
     @Override
+    public void readDigest(DigestRequest request, Consumer<@Nullable RangeDigest> callback) {
+        loop.execute(() -> callback.accept(null));
+    }
+
+    @Override
+    public void readEpochHistory(PartitionId partitionId, Consumer<@Nullable List<EpochEntry>> callback) {
+        loop.execute(() -> callback.accept(null));
+    }
+
+    @Override
     public void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
         loop.execute(() -> callback.accept(SnapshotCopy.LOST));
     }

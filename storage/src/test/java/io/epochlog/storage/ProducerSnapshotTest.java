@@ -3,12 +3,20 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.producer.ProducerEntry;
+import io.epochlog.storage.producer.ProducerFiles;
+import io.epochlog.storage.producer.ProducerIdRanges;
+import io.epochlog.storage.producer.ProducerRun;
+import io.epochlog.storage.producer.StoredProducers;
+import io.epochlog.storage.segment.SegmentReader;
+import io.epochlog.storage.segment.StoredLog;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +58,38 @@ class ProducerSnapshotTest {
                 .as("continuity of sequences that span all runs")
                 .isTrue();
         assertProducers(fixture, 30_000, 7);
+    }
+
+    @Test
+    void highestDeletedTimestampSurvivesTransferAndRestart() {
+        ReplicatedStores replicas = new ReplicatedStores(1, 2, StorageSettings.TINY);
+        PartitionLog log = replicas.getStore(0).getLog();
+        log.startEpoch(0);
+        log.append(TestBatches.createBatch(0, 0, getSequence(0), 1, Compression.NONE, 777), TestBatches.APPEND_TIME_MS);
+        appendProducers(replicas.getStore(0), 100);
+        deleteRecords(replicas.getStore(0));
+        replicas.restartAll();
+        assertThat(transferSnapshot(replicas)).isTrue();
+        replicas.restartAll();
+        replicas.evictCaches();
+
+        for (StoreFixture fixture : replicas.stores) {
+            assertThat(loadStoredLog(fixture).computeMaxDroppedTimestampMs()).isEqualTo(777);
+        }
+    }
+
+    @Test
+    void snapshotBelowTheLogStartCountsItsLostProducers() {
+        StoreFixture fixture = StoreFixture.startStore(1);
+        appendProducers(fixture, 100);
+        deleteRecords(fixture);
+        fixture.evictCache();
+        fixture.listFiles(".producers").forEach(path -> fixture.disk.flipBit(path, 200));
+
+        fixture.<LogSnapshot>awaitResult(
+                callback -> fixture.getLog().createSnapshotBelowStart(50, () -> false, callback));
+
+        assertThat(fixture.getCount("producer_state_losses")).isOne();
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.recovery.QuarantineWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -6,6 +6,8 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.segment.ChunkSalvage;
+import io.epochlog.storage.segment.SegmentChunks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RangeRepairTest {
     private static final int BATCH_COUNT = 80;
     private static final int VALUE_BIT = 80 * 8;
+    private static final int LEADER_EPOCH_BIT = 15 * 8;
 
     private final ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, BATCH_COUNT);
     private final StoreFixture first = replicas.getStore(0);
@@ -65,6 +68,20 @@ class RangeRepairTest {
             damaged.unreachableIndexes.add(2);
             damaged.awaitIntactLogs();
         }
+    }
+
+    /** No batch's CRC covers its leader epoch, so only the neighbors show that this chunk belongs to the log. */
+    @Test
+    void repairsFromUnexplainedChunkWhoseOtherBatchesAreRepairedAlready() throws IOException {
+        ReplicatedStores damaged = new ReplicatedStores(1, 2, StorageSettings.TINY);
+        // One chunk holds both epochs, and each is a request of its own.
+        damaged.commitEpoch(1, 3, 40);
+        damaged.commitEpoch(2, 4, 40);
+        damaged.evictCaches();
+        damaged.flipTwoBits(0, 1, LEADER_EPOCH_BIT);
+        damaged.flipTwoBits(1, 3, VALUE_BIT);
+
+        damaged.awaitIntactLogs();
     }
 
     @Test
@@ -369,6 +386,27 @@ class RangeRepairTest {
                 .isZero();
         replicas.unreachableIndexes.clear();
         first.simulation.runForMs(60_000);
+        assertThat(replicas.stores).anyMatch(fixture -> fixture.getCount("producer_state_losses") > 0);
+        assertThat(first.checkSequence(first.getLog(), 7, 0, 0, 1)).isEqualTo(new SequenceCheck.Next());
+    }
+
+    @Test
+    void logAcceptsProducersSoonAfterItsLostRecordsAreDeleted() throws IOException {
+        for (StoreFixture fixture : replicas.stores) {
+            deleteFiles(fixture, ".segment");
+            deleteFiles(fixture, ".index");
+        }
+        replicas.restartAll();
+        assertStaysDamaged(0);
+
+        replicas.stores.forEach(fixture -> fixture.getLog().advanceLogStart(BATCH_COUNT));
+        for (StoreFixture fixture : replicas.stores) {
+            for (String path : fixture.listFiles(".producers")) {
+                deleteDurably(fixture, path);
+            }
+        }
+        first.simulation.runForMs(15_000);
+
         assertThat(replicas.stores).anyMatch(fixture -> fixture.getCount("producer_state_losses") > 0);
         assertThat(first.checkSequence(first.getLog(), 7, 0, 0, 1)).isEqualTo(new SequenceCheck.Next());
     }

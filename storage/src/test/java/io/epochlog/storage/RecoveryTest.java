@@ -10,6 +10,11 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.manifest.Checkpoint;
+import io.epochlog.storage.manifest.LogImage;
+import io.epochlog.storage.segment.ChunkContent;
+import io.epochlog.storage.segment.SegmentChunks;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.io.IOException;
@@ -158,7 +163,8 @@ class RecoveryTest {
         writeTwoFrames();
         fixture.damageWalFrame(0);
         fixture.openStore();
-        assertThat(fixture.disk.listFiles("quarantine")).hasSize(2);
+        // Each frame fills one file, and a third file covers the address after them.
+        assertThat(fixture.disk.listFiles("quarantine")).hasSize(3);
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isTrue();
         fixture.beginIncarnation();

@@ -78,13 +78,17 @@ final class ReplicatedStores {
     void restartStore(int index) {
         boolean wasReachable = unreachableIndexes.add(index);
         getStore(index).restartAfterPowerLoss();
+        startRepairs(index);
+        if (wasReachable) {
+            unreachableIndexes.remove(index);
+        }
+    }
+
+    void startRepairs(int index) {
         getStore(index)
                 .store
                 .startRepairs(
                         new Peers(index), scrubSettings, getStore(index).node.getMetrics());
-        if (wasReachable) {
-            unreachableIndexes.remove(index);
-        }
     }
 
     /** A position in a file. */
@@ -174,6 +178,16 @@ final class ReplicatedStores {
                 @Override
                 public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
                     getStore(brokerId).store.getRepairSource().readRange(request, addTimeout(callback));
+                }
+
+                @Override
+                public void readDigest(DigestRequest request, Consumer<@Nullable RangeDigest> callback) {
+                    getStore(brokerId).store.getRepairSource().readDigest(request, addTimeout(callback));
+                }
+
+                @Override
+                public void readEpochHistory(PartitionId partitionId, Consumer<@Nullable List<EpochEntry>> callback) {
+                    getStore(brokerId).store.getRepairSource().readEpochHistory(partitionId, addTimeout(callback));
                 }
 
                 @Override

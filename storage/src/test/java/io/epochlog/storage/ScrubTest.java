@@ -28,6 +28,7 @@ class ScrubTest {
         fixture.node.shiftWallClock(Duration.ofDays(1).toMillis());
         fixture.waitUntil(() -> fixture.getCount("scrub_passes") == 2 && fixture.getCount("repairs") == 1);
         assertThat(readGauge("last_pass_age_seconds")).isZero();
+        assertThat(readGauge("interval_seconds")).isEqualTo(Duration.ofDays(14).toSeconds());
         assertThat(fixture.readLog(fixture.getLog())).isEqualTo(replicas.batches);
     }
 

@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.CpuSaturation;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.storage.cache.TailCache;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.recovery.StoreLoader;
+import io.epochlog.storage.wal.WalFile;
+import io.epochlog.storage.wal.WalFrames;
+import io.epochlog.storage.wal.WalReader;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
@@ -20,6 +27,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One store on a simulated node, with blocking forms of its asynchronous calls. */
@@ -35,6 +43,7 @@ final class StoreFixture implements StorageListener {
     final Map<PartitionId, LogPosition> reportedPositions = new HashMap<>();
     WalLogStore store;
     EventLoop loop;
+    CpuSaturation cpuSaturation;
     int damageEventCount;
 
     /** {@link #openStore} raises the store to this version, as a broker does with its first metadata image. */
@@ -79,6 +88,7 @@ final class StoreFixture implements StorageListener {
     void openStore() {
         NodeRuntime runtime = node.start();
         loop = runtime.loop();
+        cpuSaturation = runtime.cpuSaturation();
         store = awaitResult(callback -> runtime.loop().execute(() -> {
             try {
                 callback.accept(WalLogStore.open(runtime, settings));
@@ -192,6 +202,13 @@ final class StoreFixture implements StorageListener {
         return result instanceof SequenceCheck.NotLoaded
                 ? awaitResult(callback -> log.loadProducer(producerId, () -> callback.accept(check.get())))
                 : result;
+    }
+
+    /** Returns the result of {@code lookup} on the whole epoch history, or null if its archive is unreadable. */
+    <T> T lookUpEpochs(Function<EpochHistory, T> lookup) {
+        PartitionLog log = getLog();
+        return awaitResult(callback -> loop.execute(() -> log.runWithEpochHistory(
+                () -> callback.accept(lookup.apply(log.getEpochHistory())), () -> callback.accept(null))));
     }
 
     /** Returns the WAL file that holds {@code address}. */

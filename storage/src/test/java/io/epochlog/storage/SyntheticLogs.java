@@ -6,8 +6,22 @@ import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreState;
+import io.epochlog.storage.manifest.Checkpoint;
+import io.epochlog.storage.manifest.LogImage;
+import io.epochlog.storage.producer.ProducerSnapshot;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.recovery.StoreLoader;
+import io.epochlog.storage.segment.Extent;
+import io.epochlog.storage.segment.RetentionMark;
 import io.epochlog.storage.segment.RetentionMarks;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.segment.SegmentIndex;
 import io.epochlog.storage.segment.SegmentList;
+import io.epochlog.storage.segment.SegmentPolicy;
+import io.epochlog.storage.segment.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -16,6 +30,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -32,11 +48,12 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
     private static final long BYTES_PER_SECOND = 50_000_000;
     private static final int RECORD_BYTES = 1_000;
     private static final int ENTRY_BYTES = 16 << 20;
+    private static final int FIRST_SEGMENT_BYTES = 64 << 20;
     private static final int MARK_COUNT = 16;
     private static final StorageSettings SETTINGS = StorageSettings.DEFAULTS;
     private static final SegmentPolicy POLICY = new SegmentPolicy(SETTINGS, FeatureVersion.V2);
 
-    /** Fills the topic with the most logs, equally on each of {@code disks}. */
+    /** Fills the topics with the most logs, equally on each of {@code disks}. */
     public void fillDirectories(List<? extends Disk> disks) throws IOException {
         List<StoreLoader> loaders = new ArrayList<>();
         Map<PartitionId, List<EpochEntry>> histories = new HashMap<>();
@@ -56,26 +73,25 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
         }
         Map<UUID, Long> logCounts =
                 histories.keySet().stream().collect(Collectors.groupingBy(PartitionId::topicId, Collectors.counting()));
-        UUID topicId = Collections.max(logCounts.entrySet(), Map.Entry.comparingByValue())
-                .getKey();
+        logCounts.values().retainAll(Set.of(Collections.max(logCounts.values())));
         for (int index = 0; index < disks.size(); index++) {
-            fillDirectory(disks.get(index), loaders.get(index), topicId, histories);
+            fillDirectory(disks.get(index), loaders.get(index), logCounts.keySet(), histories);
         }
     }
 
     private void fillDirectory(
-            Disk disk, StoreLoader loader, UUID topicId, Map<PartitionId, List<EpochEntry>> histories)
+            Disk disk, StoreLoader loader, Set<UUID> topicIds, Map<PartitionId, List<EpochEntry>> histories)
             throws IOException {
         StoreState state = loader.getState();
         long number = loader.getCheckpoint().number() + 1;
         long logCount = state.getLogs().stream()
-                .filter(log -> log.getPartitionId().topicId().equals(topicId))
+                .filter(log -> topicIds.contains(log.getPartitionId().topicId()))
                 .count();
         List<LogImage> images = new ArrayList<>();
         for (LogState log : state.getLogs()) {
             PartitionId partitionId = log.getPartitionId();
             images.add(
-                    partitionId.topicId().equals(topicId)
+                    topicIds.contains(partitionId.topicId())
                             ? new LogBuilder(this, disk, partitionId, getTotalBytes() / logCount)
                                     .buildImage(number, histories.get(partitionId))
                             : log.beginCheckpoint());
@@ -161,6 +177,7 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
                     end.offset(),
                     end.appendTimeMs(),
                     end.appendTimeMs(),
+                    ByteBuffer.allocate(0),
                     ByteBuffer.allocate(0));
             index.addEntry(entry);
             List<Long> extentIds = referenced
@@ -178,6 +195,9 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
             double ageFraction = 1 - (double) cumulativeBytes / logBytes;
             long ageMs = (long)
                     (ageFraction * (double) Duration.ofDays(shape.dayCount()).toMillis());
+            // Otherwise the segments of all logs would expire in the same second.
+            double phase = new SplittableRandom(partitionId.hashCode()).nextDouble();
+            ageMs += (long) (phase * ageMs * FIRST_SEGMENT_BYTES / logBytes);
             return new RetentionMark(cumulativeBytes / RECORD_BYTES, cumulativeBytes, shape.endTimeMs() - ageMs);
         }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.storage.TestBatches.Sequence;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,6 +59,25 @@ class WalLogStoreTest {
         fixture.simulation.addStepHook(() -> positions.add(log.getDurablePosition()));
         fixture.awaitDurable();
         assertThat(positions).containsExactly(new LogPosition(1, 3), new LogPosition(3, 4));
+    }
+
+    @Test
+    void listenerThatIsSetAfterAppendsRunsForEachOfTheirFrames() {
+        fixture.appendEpoch(1, 1, 10);
+        fixture.awaitDurable();
+        PartitionLog log = fixture.getLog();
+        log.setDurabilityListener(null);
+        fixture.node.stallLoops("wal", 100);
+        TestBatches.appendBatch(log, Sequence.NONE, 1, 10);
+        fixture.simulation.runForMs(50);
+        TestBatches.appendBatch(log, Sequence.NONE, 1, 10);
+        List<Long> reportedOffsets = new ArrayList<>();
+
+        log.setDurabilityListener(
+                () -> reportedOffsets.add(log.getDurablePosition().offset()));
+        fixture.awaitDurable();
+
+        assertThat(reportedOffsets).containsExactly(2L, 3L);
     }
 
     @Test

@@ -25,12 +25,15 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.apache.kafka.common.requests.DeleteTopicsResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Named;
@@ -184,7 +187,7 @@ class BadRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"retention.mss,1000", "retention.ms,abc", "min.insync.replicas,1"})
+    @CsvSource({"retention.mss,1000", "retention.ms,abc", "min.insync.replicas,0"})
     void refusesInvalidTopicSetting(String key, String value) throws Exception {
         assertThatThrownBy(() -> clients.createTopic("misconfigured", 1, Map.of(key, value)))
                 .cause()
@@ -193,6 +196,18 @@ class BadRequestTest {
         try (Admin admin = clients.createAdmin()) {
             assertThat(admin.listTopics().names().get()).doesNotContain("misconfigured");
         }
+    }
+
+    @Test
+    void refusesDeletionThatNamesTopicTwice() throws Exception {
+        var request = new DeleteTopicsRequest.Builder(new DeleteTopicsRequestData()
+                .setTimeoutMs(30_000)
+                .setTopicNames(List.of(partition.topic(), partition.topic())));
+
+        assertThat(invalidClient
+                        .sendRequest(request.build((short) 5), DeleteTopicsResponse.class)
+                        .errorCounts())
+                .containsOnlyKeys(Errors.INVALID_REQUEST);
     }
 
     private void assertRefused(ByteBuffer batch) throws IOException {

@@ -56,6 +56,26 @@ class BenchCommandTest {
     }
 
     @Test
+    void appendsToExistingTopicsAndKeepsThem() throws Exception {
+        CLUSTER.getClients().createTopic("existing-0", 3);
+        CLUSTER.getClients().produceRecords("existing-0", 100);
+        String[] arguments =
+                "--clients light --json --set existing_topic_prefix=existing --set topics=1 --set warmup_s=0 --set duration_s=1"
+                        .split(" ", -1);
+
+        createBench(arguments).addArguments("--set", "partition_count=4").run().assertExitCode(1);
+        JsonNode report = createBench(arguments)
+                .addArguments("--set", "partition_count=3")
+                .run()
+                .assertSuccess()
+                .parseJson();
+
+        int acknowledgedCount = report.at("/verification/acknowledged_count").asInt();
+        assertThat(acknowledgedCount).isPositive();
+        assertThat(CLUSTER.getClients().readTopic("existing-0")).hasSize(100 + acknowledgedCount);
+    }
+
+    @Test
     void foreignRecordFailsTheRun() throws Exception {
         Map<String, Object> properties = Map.of("bootstrap.servers", CLUSTER.getBootstrapServers());
         try (TestProcess bench = createBench("--set", "group_protocol=classic").start();

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The topic, group, produce and consume commands as separate processes. */
 class ClientCommandTest {
@@ -24,6 +26,23 @@ class ClientCommandTest {
     static final ClusterFixture CLUSTER = new ClusterFixture();
 
     private final StockClients clients = CLUSTER.getClients();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"request.timeout.ms=20000", "default.api.timeout.ms=4900"})
+    @Tag("long")
+    void acceptsEitherClientTimeoutAlone(String setting, @TempDir Path directory) throws Exception {
+        String option = "--command-config=" + Files.writeString(directory.resolve("client.properties"), setting);
+        String topic = setting.replace('=', '-');
+
+        CLUSTER.runCommandInJvm("topic", "create", topic, option).assertSuccess();
+        CLUSTER.createCommand("produce", topic, option).setInput("a\n").run().assertSuccess();
+        assertThat(CLUSTER.runCommand("consume", topic, "--from-beginning", "--max-messages", "1", option)
+                        .assertSuccess()
+                        .getLines())
+                .containsExactly("a");
+        CLUSTER.getCluster().waitUntilHealthy();
+        CLUSTER.runCommandInJvm("cluster", "health", option).assertSuccess();
+    }
 
     @Test
     @Tag("long")
@@ -50,8 +69,8 @@ class ClientCommandTest {
         CLUSTER.runCommand("topic", "delete", "orders").assertSuccess();
         CLUSTER.runCommand("topic", "describe", "orders").assertFailure("topic 'orders' does not exist");
         CLUSTER.runCommand("produce", "orders").assertFailure("topic 'orders' does not exist");
-        CLUSTER.runCommand("topic", "create", "orders", "--replication-factor", "2")
-                .assertFailure("3");
+        CLUSTER.runCommand("topic", "create", "orders", "--replication-factor", "4")
+                .assertFailure("3 are available");
     }
 
     @Test

@@ -23,7 +23,6 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.junit.jupiter.api.Tag;
@@ -171,13 +170,6 @@ class ConsumerGroupTest {
                     .extracting(GroupListing::groupId)
                     .doesNotContain(groupId);
             assertThat(fetchOffsets(groupId)).isEmpty();
-        }
-    }
-
-    @Test
-    void transactionalProducerFailsWithClearError() {
-        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
-            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("does not support transactions");
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.Polling;
+import io.epochlog.launcher.PortRange;
 import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.ExternalPrograms;
 import io.epochlog.systemtests.fixture.StockClients;
@@ -11,6 +12,7 @@ import io.epochlog.systemtests.fixture.TestProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -107,6 +109,33 @@ class DistributionTest {
 
         Files.createSymbolicLink(olderJdk.resolveSibling("jdk-25"), Path.of(System.getProperty("java.home")));
         assertThat(command.run().assertSuccess().output()).isEqualTo("epochlog " + VERSION + "\n");
+    }
+
+    @Test
+    void nodesUseTheAotCacheUntilAJarChanges() throws IOException {
+        Path home = executable.toRealPath().getParent().getParent();
+        Files.writeString(
+                home.resolve("bench/workloads/aot-training.properties"),
+                Files.readString(home.resolve("bench/workloads/aot-training.properties"))
+                        .replaceAll("(?m)^faults=.*", "")
+                        .replaceAll("duration_s=.*", "duration_s=1")
+                        .replaceAll("rate_per_broker=.*", "rate_per_broker=100"));
+        try (PortRange ports = PortRange.reservePorts(30)) {
+            new TestProcess(home.resolve("bin/create-aot-cache").toString())
+                    .setEnvironment("BASE_PORT", Integer.toString(ports.getBasePort()))
+                    .run()
+                    .assertSuccess();
+        }
+        TestProcess server = createCommand("server", "--config", "missing.properties")
+                .setEnvironment("EPOCHLOG_JVM_OPTIONS", "-Xlog:class+load");
+        String cachedClassLine = "io.epochlog.server.config.NodeConfig source: shared objects file";
+        assertThat(server.run().output()).contains(cachedClassLine);
+
+        Files.write(home.resolve("lib/epochlog-testkit-" + VERSION + ".jar"), new byte[1], StandardOpenOption.APPEND);
+
+        CommandResult result = server.run();
+        assertThat(result.output()).doesNotContain(cachedClassLine);
+        assertThat(result.errorOutput()).contains("run bin/create-aot-cache");
     }
 
     @Test

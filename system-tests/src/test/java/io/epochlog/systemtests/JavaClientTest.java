@@ -8,6 +8,7 @@ import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.WireClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
@@ -51,6 +53,30 @@ class JavaClientTest {
                     .isZero();
         }
         assertThat(clients.readTopic(topic)).extracting(LogRecord::value).containsExactly("new");
+    }
+
+    /** A Fetch that waited for more bytes would outlast the test's timeout. */
+    @Test
+    void largeRecordsAfterSmallOnesSatisfyFetchMinBytes() throws Exception {
+        TopicPartition partition = new TopicPartition(clients.createTopic("min-bytes", 1), 0);
+        clients.produceRecords(partition.topic(), 2_000);
+        int maxWaitMs = 2 * (int) StockClients.TIMEOUT.toMillis();
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of());
+                KafkaConsumer<String, String> consumer = clients.createConsumer(Map.of(
+                        "fetch.min.bytes",
+                        100_000,
+                        "fetch.max.wait.ms",
+                        maxWaitMs,
+                        "request.timeout.ms",
+                        2 * maxWaitMs))) {
+            producer.send(new ProducerRecord<>(partition.topic(), "key", "x".repeat(100_000)))
+                    .get();
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 2_000);
+
+            assertThat(StockClients.pollRecords(consumer, 1)).hasSize(1);
+            consumer.close(CloseOptions.timeout(Duration.ZERO));
+        }
     }
 
     @Test

@@ -45,10 +45,10 @@ class KafkaToolsTest {
                 .doesNotContain("retention.ms");
         assertThat(runTool("ConfigCommand", "--describe --topic settings")).contains("max.message.bytes=2048");
         assertThat(runTool("ConfigCommand", "--describe --broker 1 --all")).contains("node.id=1");
-        assertThat(runToolUnchecked("ConfigCommand", "--alter --topic settings --add-config min.insync.replicas=1")
+        assertThat(runToolUnchecked("ConfigCommand", "--alter --topic settings --add-config min.insync.replicas=0")
                         .assertExitCode(1)
                         .errorOutput())
-                .contains("min.insync.replicas='1' is invalid");
+                .contains("min.insync.replicas='0' is invalid");
         assertThat(runToolUnchecked("ConfigCommand", "--alter --broker 1 --add-config log.level=debug")
                         .assertExitCode(1)
                         .errorOutput())

@@ -171,6 +171,7 @@ class RequestFuzzTest {
             case "STRING" -> random.nextBoolean() ? NAME : chooseElement(STRINGS);
             case "UUID" -> random.nextBoolean() ? Uuid.ZERO_UUID : new Uuid(number, number);
             case "BOOLEAN" -> random.nextBoolean();
+            case "FLOAT64" -> number.doubleValue();
             case "INT8" -> number.byteValue();
             case "INT16" -> number.shortValue();
             case "INT32" -> number.intValue();

@@ -82,7 +82,7 @@ class SecurityConfigTest {
         NodeSecurity security = loadSecurity();
 
         assertThat(security.peerTls()).isNotNull();
-        assertThat(security.clientTls()).isNotNull();
+        assertThat(security.clientPorts().getFirst().tls()).isNotNull();
         assertThat(security.settings().superUsers()).containsExactly("User:CN=a,O=b", "User:admin");
         assertThat(security.settings().bootstrapUsers()).containsOnlyKeys("admin");
     }
@@ -127,7 +127,7 @@ class SecurityConfigTest {
 
         assertThatThrownBy(this::loadSecurity).hasMessageContainingAll(expectedMessage, "allow.unauthenticated");
         settings.put("allow.unauthenticated", "true");
-        assertThat(loadSecurity().clientTls()).isNotNull();
+        assertThat(loadSecurity().clientPorts().getFirst().tls()).isNotNull();
     }
 
     @Test

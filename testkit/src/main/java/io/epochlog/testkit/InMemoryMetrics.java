@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 
 /** Metrics that a single-threaded test reads back. Registering a gauge again replaces it. */
 public final class InMemoryMetrics implements Metrics {
+    private final Map<String, GaugeFamily> families = new TreeMap<>();
     private final Map<String, Count> counts = new TreeMap<>();
     private final Map<String, LongSupplier> gauges = new TreeMap<>();
 
@@ -30,7 +31,16 @@ public final class InMemoryMetrics implements Metrics {
 
     /** Families are only exported, and the server's tests read them. */
     @Override
-    public void registerGaugeFamily(GaugeFamily family) {}
+    public void registerGaugeFamily(GaugeFamily family) {
+        families.put(family.name(), family);
+    }
+
+    /** Returns the sum of a family's samples. */
+    public long sumGaugeFamily(String name) {
+        long[] sum = {0};
+        Objects.requireNonNull(families.get(name), name).collector().accept((value, _) -> sum[0] += value);
+        return sum[0];
+    }
 
     /** Returns a counter's value or a histogram's sample count, or 0 if {@code name} was never created. */
     public long getCount(String name) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -228,13 +229,25 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void rename(String source, String target) throws IOException {
+        addName(source, target, false);
+    }
+
+    @Override
+    public void createLink(String source, String target) throws IOException {
+        if (exists(target)) {
+            throw new FileAlreadyExistsException(target);
+        }
+        addName(source, target, true);
+    }
+
+    private void addName(String source, String target, boolean keepsSource) throws IOException {
         Inode inode = tree.getEntries().get(source);
         if (inode == null || inode.isDirectory()) {
             throw new NoSuchFileException(source);
         }
         requireDirectory(DirectoryTree.getParent(target));
         countOperation();
-        tree.moveInode(inode, source, target);
+        tree.moveInode(inode, keepsSource ? null : source, target);
         recomputeUsedBytes();
     }
 
@@ -259,17 +272,6 @@ public final class SimulatedDisk implements Disk {
             countOperation();
             inode.discardRange((int) position, (int) Math.min(length, inode.getSize() - position));
             recomputeUsedBytes();
-        }
-    }
-
-    @Override
-    public void allocateRange(String path, long position, long length) {
-        Inode inode = tree.getEntries().get(path);
-        long addedBytes = inode == null ? 0 : position + length - inode.getSize();
-        if (inode != null && addedBytes > 0 && addedBytes <= getUsableBytes()) {
-            countOperation();
-            inode.write(ByteBuffer.allocate((int) addedBytes), inode.getSize());
-            usedBytes += addedBytes;
         }
     }
 
@@ -323,6 +325,7 @@ public final class SimulatedDisk implements Disk {
 
     private void recomputeUsedBytes() {
         usedBytes = tree.getEntries().values().stream()
+                .distinct()
                 .mapToLong(Inode::getUsedBytes)
                 .sum();
     }
@@ -374,6 +377,16 @@ public final class SimulatedDisk implements Disk {
         public long getSize() throws IOException {
             checkOpen();
             return inode.getSize();
+        }
+
+        @Override
+        public void allocateRange(long position, long length) throws IOException {
+            long addedBytes = position + length - getSize();
+            if (addedBytes > 0 && addedBytes <= getUsableBytes()) {
+                countOperation();
+                inode.write(ByteBuffer.allocate((int) addedBytes), inode.getSize());
+                usedBytes += addedBytes;
+            }
         }
 
         @Override

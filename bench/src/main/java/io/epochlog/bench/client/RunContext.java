@@ -19,10 +19,11 @@ public record RunContext(
 
     public static RunContext create(Workload workload, String bootstrapServers, String runId, boolean isSharded) {
         RecordCodec codec = new RecordCodec(workload.traffic(), runId);
+        String topicPrefix = workload.findExistingTopicPrefix();
         return new RunContext(
                 workload,
                 bootstrapServers,
-                new RunNames(runId),
+                topicPrefix == null ? new RunNames(runId) : new RunNames(runId, topicPrefix + "-"),
                 new RunClock(),
                 codec,
                 new Verifier(workload, codec, isSharded),

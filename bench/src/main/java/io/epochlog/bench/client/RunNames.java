@@ -1,9 +1,13 @@
 package io.epochlog.bench.client;
 
-/** The topic and group names of a run. They contain the run ID, so a run never touches other data. */
-public record RunNames(String runId) {
+/** The topic and group names of a run. They contain the run ID, so a run touches other data only if told to. */
+public record RunNames(String runId, String topicPrefix) {
+    public RunNames(String runId) {
+        this(runId, "bench-" + runId + "-");
+    }
+
     public String getTopicName(int topicIndex) {
-        return "bench-" + runId + "-" + topicIndex;
+        return topicPrefix + topicIndex;
     }
 
     public String getGroupName(int groupIndex) {

@@ -57,8 +57,15 @@ public final class KafkaProgram implements NodeProgram {
                     "downloading Apache Kafka needs a checkout; pass --kafka-libs with the libs directory of a Kafka distribution");
         }
         progress.accept("downloading Apache Kafka " + VERSION + " from Maven Central");
+        copyDependencies(pom, directory);
+        ExternalCommand.runChecked("touch", completionMarker.toString());
+        return directory;
+    }
+
+    /** Downloads the dependencies of {@code pom}, in which {@code kafka.version} is {@link #VERSION}. */
+    public static void copyDependencies(Path pom, Path directory) {
         ExternalCommand.runChecked(
-                home.resolve("mvnw").toString(),
+                Installation.getHomeDirectory().resolve("mvnw").toString(),
                 "--batch-mode",
                 "--quiet",
                 "--file",
@@ -66,8 +73,6 @@ public final class KafkaProgram implements NodeProgram {
                 "-Dkafka.version=" + VERSION,
                 "-DoutputDirectory=" + directory,
                 "dependency:copy-dependencies");
-        ExternalCommand.runChecked("touch", completionMarker.toString());
-        return directory;
     }
 
     @Override

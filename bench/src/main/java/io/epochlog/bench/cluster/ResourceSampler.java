@@ -2,6 +2,7 @@ package io.epochlog.bench.cluster;
 
 import io.epochlog.bench.measure.Measurements;
 import io.epochlog.bench.measure.ProcessMonitor;
+import io.epochlog.bench.workload.Fault;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
 import java.util.ArrayList;
@@ -16,13 +17,22 @@ public final class ResourceSampler {
     private final List<ProcessMonitor> controllers = new ArrayList<>();
     private final ProcessMonitor clients = new ProcessMonitor();
 
-    private final AllocationSampler allocation = new AllocationSampler();
+    private final CounterSampler allocation = new CounterSampler("jvm_allocated_bytes_total");
+    private final CounterSampler scrub = new CounterSampler("epochlog_storage_scrub_bytes_total");
+    private final CounterSampler catchUp = new CounterSampler("epochlog_catch_up_sent_bytes_total");
+
+    /** A scrape each second costs a broker 2% of a core, so other runs omit it. */
+    private final boolean samplesCatchUp;
+
     private long firstSampleNanos;
     private long lastSampleNanos;
     private int sampleCount;
 
-    public ResourceSampler(@Nullable LocalCluster cluster) {
+    public ResourceSampler(@Nullable LocalCluster cluster, List<Fault> faults) {
         this.cluster = cluster;
+        samplesCatchUp = faults.stream()
+                .anyMatch(fault ->
+                        fault.action() == Fault.Action.WIPE_RESTART || fault.action() == Fault.Action.REBALANCE);
     }
 
     public void sample() {
@@ -34,13 +44,17 @@ public final class ResourceSampler {
         if (cluster != null) {
             sampleAll(cluster, cluster.getBrokers(), brokers);
             sampleAll(cluster, cluster.getControllers(), controllers);
+            if (samplesCatchUp) {
+                catchUp.startSample(cluster);
+            }
         }
     }
 
-    /** The last two calls delimit the period whose allocation is reported. */
+    /** The last two calls delimit the period whose allocation and scrub rate are reported. */
     public void sampleAllocation() {
         if (cluster != null) {
             allocation.startSample(cluster);
+            scrub.startSample(cluster);
         }
     }
 
@@ -51,7 +65,9 @@ public final class ResourceSampler {
                 brokers.stream().map(monitor -> monitor.getUsage(scale)).toList(),
                 controllers.stream().map(monitor -> monitor.getUsage(scale)).toList(),
                 clients.getUsage(scale),
-                allocation.findAllocatedBytes());
+                allocation.findLastIncrease(),
+                scrub.findLastIncrease(),
+                catchUp.listIncreases());
     }
 
     private static void sampleAll(LocalCluster cluster, List<NodeSpec> nodes, List<ProcessMonitor> monitors) {

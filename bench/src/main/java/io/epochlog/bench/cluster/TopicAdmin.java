@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
@@ -97,8 +98,7 @@ public final class TopicAdmin implements AutoCloseable {
     private long[] listEndOffsets(int firstPartitionIndex) {
         Workload.Topology topology = workload.topology();
         List<TopicPartition> partitions = IntStream.range(firstPartitionIndex, topology.partitionCount())
-                .mapToObj(index -> new TopicPartition(
-                        names.getTopicName(topology.getTopicIndex(index)), topology.getIndexInTopic(index)))
+                .mapToObj(this::getTopicPartition)
                 .toList();
         // One call for all topics takes quadratic time: the admin client keeps its partitions in a table with linear
         // probing, and those of numbered topics have adjacent hash codes.
@@ -132,6 +132,37 @@ public final class TopicAdmin implements AutoCloseable {
         }
     }
 
+    private TopicPartition getTopicPartition(int partitionIndex) {
+        Workload.Topology topology = workload.topology();
+        return new TopicPartition(
+                names.getTopicName(topology.getTopicIndex(partitionIndex)), topology.getIndexInTopic(partitionIndex));
+    }
+
+    /** Checks that the topics exist, with the workload's numbers of partitions. */
+    public void checkPartitionCounts() {
+        describeTopics().forEach((name, description) -> {
+            int expectedCount = workload.topology().getPartitionCount(RunNames.parseTopicIndex(name));
+            if (description.partitions().size() != expectedCount) {
+                throw new BenchException("topic " + name + " has "
+                        + description.partitions().size() + " partitions, but the workload needs " + expectedCount);
+            }
+        });
+    }
+
+    /** Makes every group start at {@code offsets}, by partition index. */
+    public void commitGroupOffsets(long[] offsets) {
+        Map<TopicPartition, OffsetAndMetadata> positions = IntStream.range(0, offsets.length)
+                .boxed()
+                .collect(Collectors.toMap(this::getTopicPartition, index -> new OffsetAndMetadata(offsets[index])));
+        for (int index = 0; index < workload.getTotalGroupCount(); index++) {
+            awaitResult(
+                    "commit the start offsets",
+                    admin.alterConsumerGroupOffsets(names.getGroupName(index), positions)
+                            .all(),
+                    OPERATION_TIMEOUT);
+        }
+    }
+
     /** Returns the indexes of the partitions that have no replica on any of {@code brokerIds}. */
     public BitSet listPartitionsAvoiding(Set<Integer> brokerIds) {
         Workload.Topology topology = workload.topology();
@@ -162,15 +193,28 @@ public final class TopicAdmin implements AutoCloseable {
 
     /** Deletes the topics, and those groups that are empty; a group's offsets are deleted with the topics anyway. */
     public void deleteTopicsAndGroups() {
-        KafkaFuture<Void> groupDeletion = admin.deleteConsumerGroups(IntStream.range(0, workload.getTotalGroupCount())
-                        .mapToObj(names::getGroupName)
-                        .toList())
-                .all();
+        KafkaFuture<Void> groupDeletion = requestGroupDeletion();
         List<String> topicNames = listTopicNames();
         awaitResult(
                 "delete the topics " + names.getTopicName(0) + " to " + topicNames.getLast(),
                 admin.deleteTopics(topicNames).all(),
                 DELETE_TIMEOUT);
+        awaitGroupDeletion(groupDeletion);
+    }
+
+    /** Deletes those groups that are empty. */
+    public void deleteGroups() {
+        awaitGroupDeletion(requestGroupDeletion());
+    }
+
+    private KafkaFuture<Void> requestGroupDeletion() {
+        return admin.deleteConsumerGroups(IntStream.range(0, workload.getTotalGroupCount())
+                        .mapToObj(names::getGroupName)
+                        .toList())
+                .all();
+    }
+
+    private static void awaitGroupDeletion(KafkaFuture<Void> groupDeletion) {
         try {
             awaitResult("delete the groups", groupDeletion, DELETE_TIMEOUT);
         } catch (BenchException e) {

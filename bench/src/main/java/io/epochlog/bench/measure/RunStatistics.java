@@ -3,6 +3,7 @@ package io.epochlog.bench.measure;
 import io.epochlog.bench.workload.Fault;
 import io.epochlog.bench.workload.RecordIdentity;
 import io.epochlog.bench.workload.Workload;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,7 @@ public final class RunStatistics {
     private final LatencySeries unaffected;
     private final LatencySeries acknowledgement;
     private final LatencySeries sendDelay;
+    private final LatencySeries offsetCommit;
     private final StallTracker stalls;
     private final LongAdder acknowledgedCount = new LongAdder();
     private final LongAdder acknowledgedBytes = new LongAdder();
@@ -27,7 +29,9 @@ public final class RunStatistics {
     private final AtomicLong firstReplayTimeUs = new AtomicLong(Long.MAX_VALUE);
     private final AtomicLong lastReplayTimeUs = new AtomicLong();
     private final List<Measurements.NewLeaders> newLeaders = new CopyOnWriteArrayList<>();
-    private volatile BitSet unaffectedPartitions = new BitSet();
+
+    /** By second of the load. Written before the clients start. */
+    private final BitSet[] unaffectedPartitions;
 
     public RunStatistics(Workload workload) {
         Workload.Schedule schedule = workload.schedule();
@@ -39,12 +43,16 @@ public final class RunStatistics {
         unaffected = new LatencySeries(schedule.getLoadSeconds());
         acknowledgement = new LatencySeries(schedule.getLoadSeconds());
         sendDelay = new LatencySeries(schedule.getLoadSeconds());
+        offsetCommit = new LatencySeries(schedule.getLoadSeconds());
         stalls = new StallTracker(workload);
+        unaffectedPartitions = new BitSet[schedule.getLoadSeconds() + 1];
+        Arrays.fill(unaffectedPartitions, new BitSet());
     }
 
-    /** Names the partitions without a replica on a broker that has a fault. The caller must not modify the set. */
-    public void setUnaffectedPartitions(BitSet partitionIndexes) {
-        unaffectedPartitions = partitionIndexes;
+    /** Names the partitions that count as unaffected from {@code fault} on. The caller must not modify the set. */
+    public void setUnaffectedPartitions(Fault fault, BitSet partitionIndexes) {
+        int startSecond = (int) (warmupEndUs / 1_000_000) + (int) fault.atSeconds();
+        Arrays.fill(unaffectedPartitions, startSecond, unaffectedPartitions.length, partitionIndexes);
     }
 
     public void recordNewLeaders(Fault fault, double timeMs) {
@@ -68,7 +76,7 @@ public final class RunStatistics {
     public void recordDelivery(int groupIndex, RecordIdentity identity, long timeUs) {
         if (groupIndex != replayGroupIndex) {
             endToEnd.recordLatency(identity.intendedTimeUs(), timeUs);
-            if (unaffectedPartitions.get(identity.partitionIndex())) {
+            if (unaffectedPartitions[(int) (identity.intendedTimeUs() / 1_000_000)].get(identity.partitionIndex())) {
                 unaffected.recordLatency(identity.intendedTimeUs(), timeUs);
             }
             stalls.recordDelivery(groupIndex, identity, timeUs);
@@ -76,6 +84,13 @@ public final class RunStatistics {
             replayedBytes.add(identity.valueSize());
             firstReplayTimeUs.accumulateAndGet(timeUs, Math::min);
             lastReplayTimeUs.accumulateAndGet(timeUs, Math::max);
+        }
+    }
+
+    /** Records the response to an OffsetCommit request, unless the request followed the load. */
+    public void recordOffsetCommit(long requestTimeUs, long timeUs) {
+        if (requestTimeUs >= warmupEndUs && requestTimeUs < loadEndUs) {
+            offsetCommit.recordLatency(requestTimeUs, timeUs);
         }
     }
 
@@ -103,14 +118,19 @@ public final class RunStatistics {
         Measurements.Replay replay = replayedBytes.sum() == 0
                 ? null
                 : new Measurements.Replay(
-                        replayedBytes.sum(), Math.max(1, lastReplayTimeUs.get() - firstReplayTimeUs.get()) / 1e6);
+                        replayedBytes.sum(),
+                        Math.max(1, lastReplayTimeUs.get() - firstReplayTimeUs.get()) / 1e6,
+                        (int) (lastReplayTimeUs.get() / 1_000_000) + 1);
         return new Measurements(
                 clientDescription,
                 endToEnd.encode(),
                 unaffected.encode(),
                 acknowledgement.encode(),
                 sendDelay.encode(),
+                offsetCommit.encode(),
                 stalls.getLongestStallsUs(),
+                stalls.listLongStalls(),
+                stalls.getLongestWriteStallsUs(),
                 List.copyOf(newLeaders),
                 acknowledgedCount.sum(),
                 acknowledgedBytes.sum(),

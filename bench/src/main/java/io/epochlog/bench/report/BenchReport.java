@@ -32,22 +32,28 @@ public record BenchReport(
         List<Window> windows,
         List<FaultEffect> faults,
         @Nullable ReplayResult replay,
+        @Nullable CatchUpResult catchUp,
+        @Nullable Double scrubMegabytesPerSecondPerBroker,
         @Nullable BrokerUsage brokers,
         double clientCpuCores,
         List<Window> seconds) {
 
-    /** The records intended in one interval. {@code hasFault} exempts it from {@code max_p99_ms}. */
+    /** The records intended in one interval, and the light consumers' commits. {@code hasFault} exempts it from {@code max_p99_ms}. */
     public record Window(
             int startSecond,
             int endSecond,
             LatencySummary endToEnd,
             LatencySummary acknowledgement,
+            LatencySummary offsetCommit,
             double longestStallMs,
             boolean hasFault) {}
 
     /**
      * What happened between a fault and the next one.
      *
+     * @param stalledPartitionCount the partitions that delivered nothing to some group for more than a second
+     * @param longestWriteStallMs the longest stall of acknowledgements
+     * @param longestStockStallMs the longest stall in the shards that have only stock clients; null if there is none
      * @param newLeadersMs until other brokers served the partitions of a killed or paused broker; null if not measured
      * @param recoverySeconds until the last second whose p99 exceeds the limit has ended; null if the interval's final
      *     second still exceeds it
@@ -58,12 +64,19 @@ public record BenchReport(
             double atSeconds,
             String description,
             double longestStallMs,
+            long stalledPartitionCount,
+            double longestWriteStallMs,
+            @Nullable Double longestStockStallMs,
             @Nullable Double newLeadersMs,
             @Nullable Double recoverySeconds,
             @Nullable Double unaffectedP99Ms) {}
 
-    /** How fast the replay group read the records that existed when it started. */
-    public record ReplayResult(double backlogMegabytes, double seconds, double megabytesPerSecondPerBroker) {}
+    /** How fast the replay group read the records that existed when it started, and the other groups' p99 meanwhile. */
+    public record ReplayResult(
+            double backlogMegabytes, double seconds, double megabytesPerSecondPerBroker, double liveP99Ms) {}
+
+    /** What all leaders sent to emptied or added replicas, in the whole seconds from the first to the last, and the p99 of those seconds. */
+    public record CatchUpResult(double megabytes, int seconds, double megabytesPerSecond, double liveP99Ms) {}
 
     /** CPU and heap allocation of all brokers per acknowledged message, mean cores per broker, and the largest broker's peak RSS. */
     public record BrokerUsage(

@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the measurements of one or more processes and evaluates them against the workload's limits. */
@@ -30,6 +29,7 @@ public final class ReportBuilder {
     private final LatencySeries unaffected;
     private final LatencySeries acknowledgement;
     private final LatencySeries sendDelay;
+    private final LatencySeries offsetCommit;
 
     private ReportBuilder(Workload workload, List<Measurements> shards) {
         this.workload = workload;
@@ -39,7 +39,9 @@ public final class ReportBuilder {
         unaffected = new LatencySeries(schedule.getLoadSeconds());
         acknowledgement = new LatencySeries(schedule.getLoadSeconds());
         sendDelay = new LatencySeries(schedule.getLoadSeconds());
+        offsetCommit = new LatencySeries(schedule.getLoadSeconds());
         for (Measurements shard : shards) {
+            offsetCommit.addEncoded(shard.offsetCommitHistograms());
             sendDelay.addEncoded(shard.sendDelayHistograms());
             endToEnd.addEncoded(shard.endToEndHistograms());
             unaffected.addEncoded(shard.unaffectedHistograms());
@@ -59,6 +61,7 @@ public final class ReportBuilder {
         List<String> failures = findFailures(verification, windows, total.longestStallMs());
         long acknowledgedCount =
                 shards.stream().mapToLong(Measurements::acknowledgedCount).sum();
+        BackgroundTransfers transfers = new BackgroundTransfers(workload, shards, endToEnd);
         return new BenchReport(
                 failures.isEmpty(),
                 failures,
@@ -80,7 +83,9 @@ public final class ReportBuilder {
                 schedule.faults().stream()
                         .map(fault -> evaluateFault(fault, seconds))
                         .toList(),
-                summarizeReplay(),
+                transfers.summarizeReplay(),
+                transfers.summarizeCatchUp(),
+                transfers.computeScrubRate(),
                 summarizeBrokers(acknowledgedCount),
                 shards.stream()
                                 .mapToDouble(
@@ -111,6 +116,7 @@ public final class ReportBuilder {
                 endSecond,
                 endToEnd.summarize(start, end),
                 acknowledgement.summarize(start, end),
+                offsetCommit.summarize(start, end),
                 longestStallUs / 1000.0,
                 hasFault);
     }
@@ -136,6 +142,25 @@ public final class ReportBuilder {
                         .mapToDouble(BenchReport.Window::longestStallMs)
                         .max()
                         .orElseThrow(),
+                countStalledPartitions(schedule.warmupSeconds() + startSecond, schedule.warmupSeconds() + endSecond),
+                shards.stream()
+                                .flatMap(shard -> shard
+                                        .longestWriteStallsUs()
+                                        .subList(
+                                                schedule.warmupSeconds() + startSecond,
+                                                schedule.warmupSeconds() + endSecond)
+                                        .stream())
+                                .reduce(0L, Math::max)
+                        / 1000.0,
+                shards.stream()
+                        .filter(shard -> shard.clientDescription().equals(Measurements.STOCK_CLIENTS))
+                        .flatMap(shard -> shard
+                                .longestStallsUs()
+                                .subList(schedule.warmupSeconds() + startSecond, schedule.warmupSeconds() + endSecond)
+                                .stream())
+                        .max(Comparator.naturalOrder())
+                        .map(stallUs -> stallUs / 1000.0)
+                        .orElse(null),
                 shards.stream()
                         .flatMap(shard -> shard.newLeaders().stream())
                         .filter(result -> result.faultSeconds() == fault.atSeconds()
@@ -152,19 +177,13 @@ public final class ReportBuilder {
                         .orElse(null));
     }
 
-    private BenchReport.@Nullable ReplayResult summarizeReplay() {
-        List<Measurements.Replay> replays = shards.stream()
-                .flatMap(shard -> Stream.ofNullable(shard.replay()))
-                .toList();
-        if (replays.isEmpty()) {
-            return null;
-        }
-        double megabytes =
-                replays.stream().mapToLong(Measurements.Replay::backlogBytes).sum() / 1e6;
-        double seconds =
-                replays.stream().mapToDouble(Measurements.Replay::seconds).max().orElseThrow();
-        return new BenchReport.ReplayResult(
-                megabytes, seconds, megabytes / seconds / workload.topology().brokerCount());
+    private long countStalledPartitions(int startSecond, int endSecond) {
+        return shards.stream()
+                .flatMap(shard -> shard.longStalls().stream())
+                .filter(stall -> stall.second() >= startSecond && stall.second() < endSecond)
+                .mapToInt(Measurements.LongStall::partitionIndex)
+                .distinct()
+                .count();
     }
 
     private BenchReport.@Nullable BrokerUsage summarizeBrokers(long messageCount) {

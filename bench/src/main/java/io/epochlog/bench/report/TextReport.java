@@ -68,8 +68,20 @@ public final class TextReport {
         BenchReport.ReplayResult replay = report.replay();
         if (replay != null) {
             appendLine(
-                    "Replay           %,.0f MB in %.1f s, %,.1f MB/s per broker",
-                    replay.backlogMegabytes(), replay.seconds(), replay.megabytesPerSecondPerBroker());
+                    "Replay           %,.0f MB in %.1f s, %,.1f MB/s per broker, live p99 %,.1f ms",
+                    replay.backlogMegabytes(),
+                    replay.seconds(),
+                    replay.megabytesPerSecondPerBroker(),
+                    replay.liveP99Ms());
+        }
+        BenchReport.CatchUpResult catchUp = report.catchUp();
+        if (catchUp != null) {
+            appendLine(
+                    "Catch-up         %,.0f MB in %d s, %,.1f MB/s, live p99 %,.1f ms",
+                    catchUp.megabytes(), catchUp.seconds(), catchUp.megabytesPerSecond(), catchUp.liveP99Ms());
+        }
+        if (report.scrubMegabytesPerSecondPerBroker() != null) {
+            appendLine("Scrub            %,.1f MB/s per broker", report.scrubMegabytesPerSecondPerBroker());
         }
         BenchReport.BrokerUsage brokers = report.brokers();
         if (brokers != null) {

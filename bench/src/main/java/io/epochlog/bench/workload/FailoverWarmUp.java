@@ -1,5 +1,6 @@
 package io.epochlog.bench.workload;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -36,9 +37,18 @@ public final class FailoverWarmUp {
         if (workload.schedule().faults().isEmpty() || stockClientCount < MIN_STOCK_CLIENT_COUNT) {
             return Optional.empty();
         }
-        String groupProtocol = workload.properties().get(GROUP_PROTOCOL_KEY);
-        return Optional.of(WorkloadParser.parseProperties(
-                WorkloadParser.parseText(WORKLOAD_TEXT, "the failover warm-up").properties(),
-                groupProtocol == null ? Map.of() : Map.of(GROUP_PROTOCOL_KEY, groupProtocol)));
+        return Optional.of(createWorkload(workload, 1));
+    }
+
+    /** Returns a warm-up with the group protocol of {@code workload}, and {@code clientMultiplier} times the fewest clients. */
+    public static Workload createWorkload(Workload workload, int clientMultiplier) {
+        Map<String, String> overrides = new HashMap<>(Map.of(
+                "partitions_per_broker", String.valueOf(Math.max(16, 2 * clientMultiplier)),
+                "producers_per_broker", String.valueOf(2 * clientMultiplier),
+                "consumers_per_broker", String.valueOf(clientMultiplier)));
+        overrides.computeIfAbsent(
+                GROUP_PROTOCOL_KEY, key -> workload.properties().get(key));
+        return WorkloadParser.parseProperties(
+                WorkloadParser.parseText(WORKLOAD_TEXT, "the failover warm-up").properties(), overrides);
     }
 }

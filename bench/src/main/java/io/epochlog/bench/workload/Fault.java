@@ -20,6 +20,10 @@ public record Fault(double atSeconds, Action action, int brokerIndex) {
         REBALANCE
     }
 
+    boolean beginsOutage() {
+        return action == Action.KILL || action == Action.STOP || action == Action.PAUSE;
+    }
+
     /** Returns a label such as {@code kill broker 0}. */
     public String describe() {
         return action.name().toLowerCase(Locale.ROOT) + " broker " + brokerIndex;

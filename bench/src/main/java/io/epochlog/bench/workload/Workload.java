@@ -2,8 +2,10 @@ package io.epochlog.bench.workload;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +32,32 @@ public record Workload(
                 properties,
                 topology,
                 traffic,
-                new ClientSettings(producer, consumer, clients.subscription(), clients.commitIntervalMs()),
+                new ClientSettings(
+                        producer,
+                        consumer,
+                        clients.subscription(),
+                        clients.commitIntervalMs(),
+                        clients.lastShardStride()),
                 topicSettings,
                 schedule,
                 limits);
+    }
+
+    /** Returns how many members of a group get partitions. The range assignor gives those of every topic to the same members. */
+    public int countAssignableConsumers() {
+        boolean isAssignedPerTopic = clients.subscription() == Subscription.ALL
+                && "classic".equalsIgnoreCase(clients.consumerProperties().get("group.protocol"))
+                && clients.consumerProperties()
+                        .getOrDefault("partition.assignment.strategy", "RangeAssignor")
+                        .contains("RangeAssignor");
+        return Math.min(
+                topology.consumerCount(),
+                Math.ceilDiv(topology.partitionCount(), isAssignedPerTopic ? topology.topicCount() : 1));
+    }
+
+    /** Returns the name, without the index, of the topics to which the run appends, or null if it creates its own. */
+    public @Nullable String findExistingTopicPrefix() {
+        return properties.get("existing_topic_prefix");
     }
 
     /** Whether old records may be deleted during the run, so that a replay need not start at offset 0. */
@@ -114,12 +138,32 @@ public record Workload(
         }
     }
 
-    /** Kafka client properties, and the consumer behavior that is not a client property. */
+    /**
+     * Kafka client properties, and the client behavior that is not a client property.
+     *
+     * @param lastShardStride the last shard runs one client in this many; 0 gives all shards equal shares
+     */
     public record ClientSettings(
             Map<String, String> producerProperties,
             Map<String, String> consumerProperties,
             Subscription subscription,
-            int commitIntervalMs) {}
+            int commitIntervalMs,
+            int lastShardStride) {
+        /** Returns the number of shards that have equal shares of the clients. */
+        public int countEqualShards(int shardCount) {
+            return lastShardStride == 0 ? shardCount : Math.max(1, shardCount - 1);
+        }
+
+        /** Returns the shard that runs a producer, or a consumer of each group. */
+        public int selectShardIndex(int clientIndex, int shardCount) {
+            if (countEqualShards(shardCount) == shardCount) {
+                return clientIndex % shardCount;
+            }
+            return clientIndex % lastShardStride == 0
+                    ? shardCount - 1
+                    : (clientIndex - Math.ceilDiv(clientIndex, lastShardStride)) % (shardCount - 1);
+        }
+    }
 
     /** The topics to which each consumer subscribes. */
     public enum Subscription {
@@ -134,6 +178,21 @@ public record Workload(
             int drainTimeoutSeconds,
             @Nullable Double replayAtSeconds,
             List<Fault> faults) {
+
+        /** Returns the broker of {@code fault}, and those whose latest earlier fault has left them out of service. */
+        public Set<Integer> listAffectedBrokerIndexes(Fault fault) {
+            Set<Integer> brokerIndexes = new TreeSet<>();
+            for (Fault other : faults) {
+                if (other.atSeconds() > fault.atSeconds()) {
+                    break;
+                } else if (other.atSeconds() == fault.atSeconds() || other.beginsOutage()) {
+                    brokerIndexes.add(other.brokerIndex());
+                } else {
+                    brokerIndexes.remove(other.brokerIndex());
+                }
+            }
+            return brokerIndexes;
+        }
 
         public int getLoadSeconds() {
             return warmupSeconds + durationSeconds;

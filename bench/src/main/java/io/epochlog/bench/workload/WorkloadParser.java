@@ -33,6 +33,7 @@ public final class WorkloadParser {
     private static final List<String> KEYS = List.of(
             "brokers",
             "topics",
+            "existing_topic_prefix",
             "partitions_per_broker",
             "consumers_per_broker",
             "producers_per_broker",
@@ -51,6 +52,7 @@ public final class WorkloadParser {
             "group_protocol",
             "subscription",
             "commit_interval_ms",
+            "last_shard_stride",
             "warmup_s",
             "duration_s",
             "drain_timeout_s",
@@ -219,7 +221,8 @@ public final class WorkloadParser {
                 producer,
                 consumer,
                 subscription,
-                getField("commit_interval_ms", "5000").parseInteger(1, MAX_COUNT));
+                getField("commit_interval_ms", "5000").parseInteger(1, MAX_COUNT),
+                getField("last_shard_stride", "0").parseInteger(0, MAX_COUNT));
     }
 
     private Map<String, String> parseClientProperties(String prefix, ConfigDef definitions) {

@@ -11,12 +11,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadParserTest {
+    @ParameterizedTest
+    @CsvSource({"0, 3, 012012012", "4, 3, 201021012", "4, 2, 100010001", "4, 1, 000000000"})
+    void distributesClientsOverShards(int stride, int shardCount, String expectedShardIndexes) {
+        Workload.ClientSettings clients =
+                TestWorkloads.createWorkload("last_shard_stride=" + stride).clients();
+
+        assertThat(IntStream.range(0, 9)
+                        .mapToObj(index -> String.valueOf(clients.selectShardIndex(index, shardCount)))
+                        .collect(Collectors.joining()))
+                .isEqualTo(expectedShardIndexes);
+    }
+
+    @Test
+    void countsABrokerAsAffectedUntilItsRestart() {
+        Workload.Schedule schedule = TestWorkloads.createWorkload(
+                        "brokers=3", "faults=1:kill:0;2:pause:1;3:restart:0;4:resume:1;5:stop:2")
+                .schedule();
+
+        assertThat(schedule.faults())
+                .map(schedule::listAffectedBrokerIndexes)
+                .containsExactly(Set.of(0), Set.of(0, 1), Set.of(0, 1), Set.of(1), Set.of(2));
+    }
+
     @Test
     void defaultsToClassicGroupsWithOneTopicPerMember() {
         Workload.ClientSettings clients =
@@ -24,6 +50,19 @@ class WorkloadParserTest {
 
         assertThat(clients.consumerProperties()).isEqualTo(Map.of("group.protocol", "classic"));
         assertThat(clients.subscription()).isEqualTo(Workload.Subscription.ONE_TOPIC);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"classic, 10, 3", "classic, 20, 20", "consumer, 10, 10", "consumer, 100, 60"})
+    void countsTheConsumersThatGetPartitions(String protocol, int consumerCount, int expectedCount) {
+        Workload workload = TestWorkloads.createWorkload(
+                "topics=20",
+                "partition_count=60",
+                "producer_count=20",
+                "group_protocol=" + protocol,
+                "consumer_count=" + consumerCount);
+
+        assertThat(workload.countAssignableConsumers()).isEqualTo(expectedCount);
     }
 
     @Test

@@ -45,7 +45,7 @@ import picocli.CommandLine.Spec;
         description =
                 "Run a workload in open loop and verify every record. Exits with 1 on a violation or a missed limit.",
         sortOptions = false,
-        subcommands = {BenchCompareCommand.class, BenchMergeCommand.class})
+        subcommands = {BenchCompareCommand.class, BenchMergeCommand.class, BenchTransactionsCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(45);
     private static final List<String> START_OPTIONS = List.of(
@@ -124,6 +124,12 @@ public final class BenchCommand implements Callable<Integer> {
     boolean hasExternalFaults;
 
     @Option(
+            names = "--warm-up-clients",
+            description =
+                    "With a running cluster: first run the clients through failovers of a temporary local one, for about 35 s.")
+    boolean shouldWarmUpClients;
+
+    @Option(
             names = "--shard",
             paramLabel = "I/N",
             description = "Run shard I (from 0) of N. Verify afterwards with bench merge.")
@@ -147,7 +153,9 @@ public final class BenchCommand implements Callable<Integer> {
         LocalCluster cluster = dataDirectory == null ? null : LocalCluster.open(dataDirectory);
         String servers = bootstrapServers == null && cluster != null ? cluster.getBootstrapServers() : bootstrapServers;
         if (servers == null) {
-            rejectOptions(List.of("--shard", "--external-faults"), "needs --bootstrap-server or --data-directory");
+            rejectOptions(
+                    List.of("--shard", "--external-faults", "--warm-up-clients"),
+                    "needs --bootstrap-server or --data-directory");
             if (system != SystemKind.EPOCHLOG || runOptions.getStockClientLimit() != BenchOptions.ALL_STOCK) {
                 rejectOptions(List.of("--secure"), "needs --system epochlog and --clients stock");
             }
@@ -171,7 +179,9 @@ public final class BenchCommand implements Callable<Integer> {
             return printReport(output, runOptions.createLocalBench().runWorkload(workload, system, spec));
         }
         rejectOptions(START_OPTIONS, "applies only to a cluster that bench starts");
-        if (cluster != null && shard == null) {
+        if (shouldWarmUpClients) {
+            runOptions.createLocalBench().warmUpAllClients(workload);
+        } else if (cluster != null && shard == null) {
             runOptions.createLocalBench().warmUpClients(workload);
         }
         BenchOptions options =

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -46,18 +47,8 @@ final class RunOptions {
             description = "With --clients light: how many producers, and consumers of each group, are stock clients.")
     int stockClientCount;
 
-    @Option(
-            names = "--work-directory",
-            paramLabel = "DIR",
-            description = "Where a started cluster keeps its data. Default: the temporary directory.")
-    Path workDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-
-    @Option(
-            names = "--kafka-libs",
-            paramLabel = "DIR",
-            description = "The jars of Apache Kafka. Default: download them from Maven Central.")
-    @Nullable
-    Path kafkaLibraries;
+    @Mixin
+    LocalClusterOptions cluster;
 
     Workload readWorkload() {
         if (workloadFile == null) {
@@ -76,7 +67,7 @@ final class RunOptions {
     }
 
     LocalBench createLocalBench() {
-        return new LocalBench(workDirectory, kafkaLibraries, getStockClientLimit(), this::printProgress);
+        return cluster.createLocalBench(getStockClientLimit(), this::printProgress);
     }
 
     /** Progress goes to stderr, so that stdout holds only the report. */

@@ -37,14 +37,14 @@ public final class BrokerCommand {
             String address,
             String rack,
             String machine) {
-        static BrokerRow describeBroker(BrokerState broker, boolean slow) {
+        static BrokerRow describeBroker(BrokerState broker) {
             BrokerProfile profile = broker.profile();
             return new BrokerRow(
                     broker.identity().brokerId(),
                     broker.identity().incarnation(),
                     broker.live(),
                     broker.draining(),
-                    slow,
+                    broker.live() && broker.slow(),
                     OperatorClient.formatAddress(profile.kafkaEndpoint()),
                     profile.rack(),
                     profile.machine());
@@ -74,10 +74,8 @@ public final class BrokerCommand {
                             .getErr()
                             .println("warning: no controller answered, so the states may be stale");
                 }
-                List<Integer> slowBrokerIds = cluster.fetchSlowBrokerIds();
                 return cluster.getBrokers().stream()
-                        .map(broker -> BrokerRow.describeBroker(
-                                broker, slowBrokerIds.contains(broker.identity().brokerId())))
+                        .map(BrokerRow::describeBroker)
                         .toList();
             });
             Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE");
@@ -115,7 +113,7 @@ public final class BrokerCommand {
             BrokerRow row = ClusterView.queryCluster(connection, cluster -> {
                 BrokerState broker = cluster.getBroker(brokerId);
                 cluster.executeRequest(new OperatorRequest.DeclareLost(broker.identity()));
-                return BrokerRow.describeBroker(broker, false);
+                return BrokerRow.describeBroker(broker);
             });
             output.print(row, () -> "Declared incarnation " + row.incarnation() + " of broker " + row.id() + " lost.");
         }

@@ -3,8 +3,6 @@ package io.epochlog.cli.operator;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.cli.OutputOptions;
 import io.epochlog.cli.Table;
-import io.epochlog.kafka.operator.ReplicaState;
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import java.util.ArrayList;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +27,7 @@ import picocli.CommandLine.Option;
             "0:identical",
             "1:unreachable",
             "2:invalid arguments",
-            "3:incomplete: no difference, but a replica could not be read",
+            "3:incomplete: no difference, but a replica could not be read or is being compacted",
             "4:different"
         })
 public final class ClusterVerifyCommand implements Callable<Integer> {
@@ -109,17 +106,12 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
         for (String name : new LinkedHashSet<>(names)) {
             Topic topic = cluster.fetchTopic(name);
             var replicasByPartition = cluster.fetchReplicas(topic, ClusterView.selectPartitions(topic, null));
-            long maxOffset = replicasByPartition.values().stream()
-                    .flatMap(replicas -> replicas.values().stream())
-                    .mapToLong(ReplicaState::highWatermark)
-                    .reduce(0, Math::max);
-            IntFunction<OffsetGaps> gaps = cluster.fetchGaps(name, maxOffset);
             for (var entry : replicasByPartition.entrySet()) {
                 int index = entry.getKey();
                 PartitionVerifier.Result result = new PartitionVerifier(
                                 cluster,
                                 new PartitionId(topic.id(), index),
-                                gaps.apply(index),
+                                topic.partitions().get(index).getGaps(),
                                 topic.partitions().get(index).replicas(),
                                 entry.getValue())
                         .compareReplicas();

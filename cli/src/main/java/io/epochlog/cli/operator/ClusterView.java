@@ -7,7 +7,6 @@ import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.network.Endpoint;
@@ -20,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.utils.Utils;
@@ -82,18 +80,6 @@ final class ClusterView {
         return cluster.brokers();
     }
 
-    List<Integer> fetchSlowBrokerIds() {
-        try {
-            return castResponse(
-                            transport.sendRequest(bootstrapBroker, new OperatorRequest.ListSlowBrokers()),
-                            OperatorResponse.SlowBrokers.class)
-                    .brokerIds();
-        } catch (CommandException _) {
-            // A broker of 0.1.0 closes the connection, and its cluster has no marks.
-            return List.of();
-        }
-    }
-
     BrokerState getBroker(int brokerId) {
         return getBrokers().stream()
                 .filter(broker -> broker.identity().brokerId() == brokerId)
@@ -119,17 +105,6 @@ final class ClusterView {
         } catch (CommandException e) {
             return askAnyBroker(request, e);
         }
-    }
-
-    /** Returns the offset gaps of each of a topic's partitions. {@code maxOffset} is the highest offset of interest. */
-    IntFunction<OffsetGaps> fetchGaps(String topicName, long maxOffset) {
-        Map<Integer, OffsetGaps> gapsByPartition = GapQueries.mayFollowGap(maxOffset)
-                ? castResponse(
-                                transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeGaps(topicName)),
-                                OperatorResponse.TopicGaps.class)
-                        .gapsByPartition()
-                : Map.of();
-        return index -> gapsByPartition.getOrDefault(index, OffsetGaps.NONE);
     }
 
     /** Fails if no controller is active within {@code timeoutMs}. */

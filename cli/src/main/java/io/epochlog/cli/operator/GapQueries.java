@@ -3,12 +3,12 @@ package io.epochlog.cli.operator;
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.metadata.OffsetGaps;
+import io.epochlog.metadata.Topic;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -18,7 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class GapQueries {
     private final ConnectionOptions connection;
     private final Map<String, Long> maxOffsetsByTopic = new HashMap<>();
-    private final Map<String, IntFunction<OffsetGaps>> gapsByTopic = new HashMap<>();
+    private final Map<String, Topic> topicsByName = new HashMap<>();
     private final Set<String> unavailableTopics = new HashSet<>();
 
     /** {@code offsetMaps} holds every offset that the caller will convert. */
@@ -29,19 +29,18 @@ public final class GapQueries {
     }
 
     /** One gap batch spans this many offsets. */
-    static boolean mayFollowGap(long offset) {
+    private static boolean mayFollowGap(long offset) {
         return offset >= Integer.MAX_VALUE;
     }
 
     public OffsetGaps fetchGaps(TopicPartition partition) {
-        long maxOffset = maxOffsetsByTopic.getOrDefault(partition.topic(), 0L);
-        return mayFollowGap(maxOffset)
-                ? gapsByTopic
-                        .computeIfAbsent(
-                                partition.topic(),
-                                name -> ClusterView.queryCluster(
-                                        connection, cluster -> cluster.fetchGaps(name, maxOffset)))
-                        .apply(partition.partition())
+        if (!mayFollowGap(maxOffsetsByTopic.getOrDefault(partition.topic(), 0L))) {
+            return OffsetGaps.NONE;
+        }
+        Topic topic = topicsByName.computeIfAbsent(
+                partition.topic(), name -> ClusterView.queryCluster(connection, cluster -> cluster.fetchTopic(name)));
+        return partition.partition() < topic.partitions().size()
+                ? topic.partitions().get(partition.partition()).getGaps()
                 : OffsetGaps.NONE;
     }
 

@@ -49,8 +49,10 @@ final class HealthQuery {
                         .toList());
         ClusterHealth cluster =
                 ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
-        List<Integer> slowBrokerIds =
-                cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
+        List<Integer> slowBrokerIds = view.getBrokers().stream()
+                .filter(broker -> broker.live() && broker.slow())
+                .map(broker -> broker.identity().brokerId())
+                .toList();
         return new HealthReport(
                 controllers.hasFailure() ? cluster.markDegraded() : cluster, slowBrokerIds, controllers);
     }

@@ -82,9 +82,13 @@ final class PartitionQuarantine {
 
     private void addFile(QuarantineFile file) {
         List<RemovedBatch> fileBatches = new ArrayList<>();
+        FileTransactions transactions = new FileTransactions();
         int damagedCount;
         try {
-            damagedCount = file.visitBatches(batch -> fileBatches.add(describeBatch(file, batch)));
+            damagedCount = file.visitBatches(batch -> {
+                fileBatches.add(describeBatch(file, batch));
+                transactions.addBatch(batch);
+            });
         } catch (IOException e) {
             problems.add("cannot read " + file.getLocation() + ": " + e.getMessage());
             return;
@@ -92,7 +96,7 @@ final class PartitionQuarantine {
         List<RemovedBatch> removedBatches = new ArrayList<>();
         for (int index = 0; index < fileBatches.size(); index++) {
             RemovedBatch batch = fileBatches.get(index);
-            if (batch.recordCount() == 0 || isInLog(batch.position())) {
+            if (batch.recordCount() == 0 || transactions.isMarker(batch.position()) || isInLog(batch.position())) {
                 continue;
             }
             if (damagedCount == 0 && isIsolated(fileBatches, index)) {
@@ -104,7 +108,12 @@ final class PartitionQuarantine {
         for (RemovedBatch batch : removedBatches) {
             long divergenceOffset = findDivergenceOffset(
                     batch.position(), removedBatches.getFirst().position());
-            batches.putIfAbsent(batch.position(), batch.withDivergenceOffset(divergenceOffset));
+            batches.merge(
+                    batch.position(),
+                    batch.withDivergenceAndOutcome(divergenceOffset, transactions.getOutcome(batch.position())),
+                    (first, other) -> first.outcome() == RemovedBatch.Outcome.UNKNOWN
+                            ? first.withDivergenceAndOutcome(first.divergenceOffset(), other.outcome())
+                            : first);
         }
         if (!removedBatches.isEmpty()) {
             fileLocations.add(file.getLocation());
@@ -145,7 +154,8 @@ final class PartitionQuarantine {
                 0,
                 BatchHeader.getProducerId(batch, 0),
                 RecordIdentity.deriveRestoreProducerId(batch),
-                RecordIdentity.listIdentities(RemovedBatch.decodeBatch(batch)));
+                RecordIdentity.listIdentities(RemovedBatch.decodeBatch(batch)),
+                RemovedBatch.Outcome.UNKNOWN);
     }
 
     /** An epoch and an offset identify a record, also below the log start. A replica with damage quarantines such records. */

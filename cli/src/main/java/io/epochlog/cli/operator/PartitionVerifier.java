@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ final class PartitionVerifier {
             @Nullable Difference difference,
             List<String> skippedReplicas) {}
 
+    /** One replica's answer. {@code pass} is null outside a compacted range. */
+    private record Step(@Nullable Pass pass, long endOffset, long recordCount, long sizeBytes, long checksum) {}
+
+    private record Pass(long point, long horizon, boolean complete) {}
+
     private record OffsetRange(long startOffset, long endOffset) {}
 
     PartitionVerifier(
@@ -73,7 +79,7 @@ final class PartitionVerifier {
                 offset = boundary;
                 continue;
             }
-            Map<OperatorResponse.Checksum, List<Integer>> groups = fetchChecksums(brokerIds, offset, boundary);
+            Map<Step, List<Integer>> groups = fetchChecksums(brokerIds, offset, boundary);
             if (groups == null) {
                 continue; // A replica's range has shrunk.
             }
@@ -81,8 +87,8 @@ final class PartitionVerifier {
                 return new Result(
                         comparedRecordCount, comparedBytes, findDifference(brokerIds, offset, groups), skippedReplicas);
             }
-            OperatorResponse.Checksum checksum = groups.keySet().iterator().next();
-            comparedRecordCount += gaps.countRecords(offset, checksum.endOffset());
+            Step checksum = groups.keySet().iterator().next();
+            comparedRecordCount += checksum.recordCount();
             comparedBytes += checksum.sizeBytes();
             offset = checksum.endOffset();
         }
@@ -90,19 +96,14 @@ final class PartitionVerifier {
     }
 
     /** Binary search in a step whose checksums differ. */
-    private Difference findDifference(
-            List<Integer> brokerIds, long startOffset, Map<OperatorResponse.Checksum, List<Integer>> stepGroups) {
-        Map<OperatorResponse.Checksum, List<Integer>> differingGroups = stepGroups;
+    private Difference findDifference(List<Integer> brokerIds, long startOffset, Map<Step, List<Integer>> stepGroups) {
+        Map<Step, List<Integer>> differingGroups = stepGroups;
         long firstOffset = startOffset;
-        long lastOffset = stepGroups.keySet().stream()
-                        .mapToLong(OperatorResponse.Checksum::endOffset)
-                        .min()
-                        .orElseThrow()
-                - 1;
+        long lastOffset =
+                stepGroups.keySet().stream().mapToLong(Step::endOffset).min().orElseThrow() - 1;
         while (firstOffset < lastOffset) {
             long middleOffset = firstOffset + (lastOffset - firstOffset) / 2;
-            Map<OperatorResponse.Checksum, List<Integer>> groups =
-                    fetchChecksums(brokerIds, firstOffset, middleOffset + 1);
+            Map<Step, List<Integer>> groups = fetchChecksums(brokerIds, firstOffset, middleOffset + 1);
             if (groups == null) {
                 break;
             }
@@ -117,13 +118,14 @@ final class PartitionVerifier {
     }
 
     /** Groups the brokers by checksum. Returns null after shrinking the range of a replica that cannot supply one. */
-    private @Nullable Map<OperatorResponse.Checksum, List<Integer>> fetchChecksums(
+    private @Nullable Map<Step, List<Integer>> fetchChecksums(
             List<Integer> brokerIds, long startOffset, long endOffset) {
-        Map<OperatorResponse.Checksum, List<Integer>> groups = new LinkedHashMap<>();
+        Map<Step, List<Integer>> groups = new LinkedHashMap<>();
         for (int brokerId : brokerIds) {
             OperatorResponse response = cluster.askBroker(
                     brokerId, new OperatorRequest.ChecksumRange(partitionId, startOffset, endOffset, STEP_BYTES));
-            if (response instanceof OperatorResponse.Checksum checksum) {
+            Step checksum = convertResponse(response, startOffset);
+            if (checksum != null) {
                 groups.computeIfAbsent(checksum, _ -> new ArrayList<>()).add(brokerId);
                 continue;
             }
@@ -135,7 +137,39 @@ final class PartitionVerifier {
             }
             return null;
         }
-        return groups;
+        return skipIncomparableRange(groups.keySet()) ? null : groups;
+    }
+
+    private @Nullable Step convertResponse(@Nullable OperatorResponse response, long startOffset) {
+        return switch (response) {
+            case OperatorResponse.Checksum(long endOffset, long sizeBytes, long checksum) ->
+                new Step(null, endOffset, gaps.countRecords(startOffset, endOffset), sizeBytes, checksum);
+            case OperatorResponse.RecordChecksum records ->
+                new Step(
+                        new Pass(records.point(), records.horizon(), true),
+                        records.endOffset(),
+                        records.recordCount(),
+                        records.sizeBytes(),
+                        records.checksum());
+            case OperatorResponse.Compacting(long point) -> new Step(new Pass(point, 0, false), point, 0, 0, 0);
+            case null, default -> null;
+        };
+    }
+
+    /** T22: only equal, complete passes give equal records. Returns whether the steps have others. */
+    private boolean skipIncomparableRange(Set<Step> steps) {
+        List<Pass> passes =
+                steps.stream().map(Step::pass).filter(Objects::nonNull).toList();
+        if (passes.isEmpty()
+                || (passes.size() == steps.size()
+                        && passes.stream().allMatch(pass -> pass.complete() && pass.equals(passes.getFirst())))) {
+            return false;
+        }
+        long point = passes.stream().mapToLong(Pass::point).max().orElseThrow();
+        rangesByBrokerId.replaceAll(
+                (_, range) -> new OffsetRange(Math.max(point, range.startOffset()), range.endOffset()));
+        skippedReplicas.add("the compacted range, because a compaction pass is in progress");
+        return true;
     }
 
     private List<Integer> findHolders(long offset) {

@@ -5,7 +5,6 @@ import io.epochlog.cli.CommandException;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -80,12 +78,13 @@ final class QuarantineCatalog {
                     .filter(index -> topic.partitions().get(index).lastForcedEpoch() >= 0
                             || !listFiles(topic, index).isEmpty())
                     .toList();
-            IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name(), indexes.isEmpty() ? 0 : Long.MAX_VALUE);
             for (int index : indexes) {
                 String prefix = topic.name() + "-" + index + ": ";
                 try {
                     PartitionQuarantine quarantine = new PartitionQuarantine(
-                            fetchLeaderLog(topic, index), gaps.apply(index), listFiles(topic, index));
+                            fetchLeaderLog(topic, index),
+                            topic.partitions().get(index).getGaps(),
+                            listFiles(topic, index));
                     quarantine.getProblems().forEach(problem -> problems.add(prefix + problem));
                     visitor.visitPartition(topic, index, quarantine);
                 } catch (CommandException | IOException e) {

@@ -48,11 +48,13 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
             long restoredCount,
             long retriedCount,
             long deletedCount,
-            long uncertainCount) {}
+            long uncertainCount,
+            long uncommittedCount) {}
 
     record Report(boolean executed, List<PartitionEntry> partitions, List<String> problems) {
         String formatText() {
-            Table table = new Table("TOPIC", "PARTITION", "MISSING", "RESTORED", "RETRIED", "DELETED", "UNCERTAIN");
+            Table table = new Table(
+                    "TOPIC", "PARTITION", "MISSING", "RESTORED", "RETRIED", "DELETED", "UNCERTAIN", "UNCOMMITTED");
             partitions.forEach(row -> table.addRow(
                     row.topic(),
                     row.partition(),
@@ -60,7 +62,8 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
                     row.restoredCount(),
                     row.retriedCount(),
                     row.deletedCount(),
-                    row.uncertainCount()));
+                    row.uncertainCount(),
+                    row.uncommittedCount()));
             long missingCount =
                     partitions.stream().mapToLong(PartitionEntry::missingCount).sum();
             return table + (executed ? "\n\nAppended " : "\n\nPreview only. Add --execute to append ") + missingCount
@@ -98,7 +101,8 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
                         plan.countRecords(RestorePlan.Status.RESTORED),
                         plan.countRecords(RestorePlan.Status.RETRIED),
                         plan.countRecords(RestorePlan.Status.DELETED),
-                        plan.countRecords(RestorePlan.Status.UNCERTAIN)));
+                        plan.countRecords(RestorePlan.Status.UNCERTAIN),
+                        plan.countRecords(RestorePlan.Status.UNCOMMITTED)));
             });
         }
         return new Report(isExecuted, entries, catalog.getProblems());

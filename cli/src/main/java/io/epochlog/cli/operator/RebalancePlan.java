@@ -15,6 +15,8 @@ import java.util.TreeMap;
 
 /** The changes that would balance a cluster, and each broker's load before and after them. */
 record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<PartitionChange> partitions) {
+    private static final int STATUS_TIMEOUT_MS = 5_000;
+
     record BrokerChange(int id, Load before, Load after) {}
 
     record Load(int replicaCount, int preferredLeaderCount, int peerCount) {}
@@ -39,7 +41,9 @@ record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<PartitionC
             }
         }
         Map<PartitionId, List<Integer>> targets =
-                RebalancePlanner.planReassignments(cluster.getBrokers(), assignments, peerLimit);
+                cluster.fetchControllers(STATUS_TIMEOUT_MS).balancingLoad()
+                        ? RebalancePlanner.planReplicaMoves(cluster.getBrokers(), assignments, peerLimit)
+                        : RebalancePlanner.planReassignments(cluster.getBrokers(), assignments, peerLimit);
         List<PartitionChange> partitions = topics.stream()
                 .flatMap(topic -> describeChanges(cluster, topic, targets).stream())
                 .toList();

@@ -30,7 +30,9 @@ record RecordIdentity(UUID contentHash, long producerPosition, long timestampMs)
         List<RecordIdentity> identities = new ArrayList<>();
         if (batch.hasProducerId() && batch.producerId() < FIRST_RESTORE_PRODUCER_ID) {
             for (Record record : batch) {
-                MessageDigest digest = createDigest(batch.producerId(), 0);
+                // A transactional producer never renumbers: an equal record in a later epoch is another one.
+                MessageDigest digest =
+                        createDigest(batch.producerId(), batch.isTransactional() ? batch.producerEpoch() + 1L : 0);
                 addField(digest, record.key());
                 addField(digest, record.value());
                 for (Header header : record.headers()) {

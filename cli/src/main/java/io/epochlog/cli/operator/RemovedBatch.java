@@ -20,7 +20,15 @@ record RemovedBatch(
         long divergenceOffset,
         long producerId,
         long restoreProducerId,
-        List<RecordIdentity> identities) {
+        List<RecordIdentity> identities,
+        Outcome outcome) {
+    /** How the batch's transaction ended, as far as its file shows. A batch outside a transaction is committed. */
+    enum Outcome {
+        COMMITTED,
+        ABORTED,
+        UNKNOWN
+    }
+
     long getEndOffset() {
         return position.offset() + recordCount;
     }
@@ -36,7 +44,8 @@ record RemovedBatch(
                 .next();
     }
 
-    RemovedBatch withDivergenceOffset(long offset) {
-        return new RemovedBatch(position, recordCount, file, offset, producerId, restoreProducerId, identities);
+    RemovedBatch withDivergenceAndOutcome(long offset, Outcome newOutcome) {
+        return new RemovedBatch(
+                position, recordCount, file, offset, producerId, restoreProducerId, identities, newOutcome);
     }
 }

@@ -50,6 +50,8 @@ final class RestorePlan {
         RETRIED,
         /** An operator had deleted it before the election. */
         DELETED,
+        /** Its transaction was aborted, or no file holds its commit marker. */
+        UNCOMMITTED,
         /** No forced election removed it, or the part of the log that would hold a second copy has been deleted. */
         UNCERTAIN
     }
@@ -117,6 +119,10 @@ final class RestorePlan {
     }
 
     private void classifyRecords(RemovedBatch batch, boolean includesUncertain) {
+        if (batch.outcome() != RemovedBatch.Outcome.COMMITTED) {
+            recordCounts.merge(Status.UNCOMMITTED, (long) batch.recordCount(), Long::sum);
+            return;
+        }
         OffsetGap gap = quarantine.findGap(batch.position());
         boolean isUncertain = gap == null
                 || quarantine.getLeaderLog().logStartOffset()

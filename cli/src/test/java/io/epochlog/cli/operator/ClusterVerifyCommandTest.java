@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.cli.OutputOptions;
 import io.epochlog.cli.operator.ClusterVerifyCommand.Report;
 import io.epochlog.cli.operator.ClusterVerifyCommand.Status;
+import io.epochlog.kafka.operator.OperatorResponse;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,25 @@ class ClusterVerifyCommandTest {
         Report report = ClusterVerifyCommand.verifyTopics(view, List.of("events"));
         assertThat(report.status()).isEqualTo(Status.INCOMPLETE);
         assertThat(report.comparedRecordCount()).isEqualTo(3_000);
+    }
+
+    /** T22. */
+    @Test
+    void comparesCompactedRangeOnlyAfterEqualPasses() {
+        cluster.logs.values().forEach(log -> {
+            log.compactionPoint = 300;
+            log.compactedAnswer = new OperatorResponse.RecordChecksum(300, 0, 300, 10, 100, 1);
+        });
+        assertThat(verifyCluster().formatText()).startsWith("All replicas are identical: 1 partitions, 2710 records");
+        InMemoryCluster.Log second = cluster.logs.get(2);
+        second.compactedAnswer = new OperatorResponse.RecordChecksum(300, 0, 300, 10, 100, 2);
+        assertThat(verifyCluster().status()).isEqualTo(Status.DIFFERENT);
+        for (OperatorResponse answer : List.of(
+                new OperatorResponse.RecordChecksum(300, 150, 300, 9, 90, 2), new OperatorResponse.Compacting(300))) {
+            second.compactedAnswer = answer;
+            assertThat(verifyCluster().formatText())
+                    .contains("compaction pass is in progress", "incomplete: 1 partitions, 2700 records");
+        }
     }
 
     private Report verifyCluster() {

@@ -38,6 +38,11 @@ final class InMemoryCluster implements OperatorTransport {
         List<EpochEntry> history = List.of(new EpochEntry(1, 0));
         long startOffset;
         long highWatermark = 3_000;
+
+        /** The answer for ranges that start below {@code compactionPoint}. */
+        OperatorResponse compactedAnswer;
+
+        long compactionPoint;
     }
 
     InMemoryCluster() {
@@ -100,6 +105,9 @@ final class InMemoryCluster implements OperatorTransport {
         checksumHook.run();
         if (range.startOffset() < log.startOffset || range.endOffset() > log.highWatermark) {
             return new OperatorResponse.RangeUnavailable(log.startOffset, log.highWatermark);
+        }
+        if (range.startOffset() < log.compactionPoint) {
+            return log.compactedAnswer;
         }
         int index = (int) range.startOffset() / OFFSETS_PER_BATCH;
         long sizeBytes = 0;

@@ -12,6 +12,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.TransactionBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -187,6 +188,54 @@ final class RestorePlanTest {
 
         assertThat(quarantine.listRanges()).isEmpty();
         assertThat(quarantine.getProblems()).singleElement().asString().contains("damaged position");
+    }
+
+    @Test
+    void restoresOnlyRecordsOfCommittedTransactions() throws IOException {
+        List<ByteBuffer> batches = List.of(
+                createTransactionalBatch(3, 0, "charge"),
+                createMarker(4, true),
+                createTransactionalBatch(5, 1, "aborted"),
+                createMarker(6, false),
+                createTransactionalBatch(7, 2, "charge"),
+                createMarker(8, true),
+                createTransactionalBatch(9, 3, "open"));
+
+        RestorePlan plan = new RestorePlan(
+                readQuarantine(new InMemoryFile(batches.subList(0, 5)), new InMemoryFile(batches)), target, true);
+        plan.appendMissingRecords();
+
+        assertThat(listValues()).containsExactly("charge", "charge");
+        assertThat(plan.countRecords(RestorePlan.Status.UNCOMMITTED)).isEqualTo(2);
+    }
+
+    @Test
+    void commitMarkerAfterMissingBatchRestoresNothingBeforeIt() throws IOException {
+        restoreRecords(createFile(
+                createTransactionalBatch(3, 0, "aborted"),
+                createTransactionalBatch(4, 0, "aborted too"),
+                createTransactionalBatch(6, 0, "charge"),
+                createMarker(7, true)));
+
+        assertThat(listValues()).containsExactly("charge");
+    }
+
+    private static ByteBuffer createTransactionalBatch(long offset, int producerEpoch, String value) {
+        return MemoryRecords.withTransactionalRecords(
+                        offset,
+                        Compression.NONE,
+                        PRODUCER_ID,
+                        (short) producerEpoch,
+                        0,
+                        1,
+                        new SimpleRecord(1, Utils.utf8(value)))
+                .buffer();
+    }
+
+    private static ByteBuffer createMarker(long offset, boolean committed) {
+        ByteBuffer marker = TransactionBatches.createMarker(PRODUCER_ID, 0, committed, 1);
+        BatchHeader.assignPosition(marker, 0, offset, 1);
+        return marker;
     }
 
     @CanIgnoreReturnValue

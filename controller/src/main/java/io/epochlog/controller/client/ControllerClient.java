@@ -16,6 +16,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
+import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
@@ -44,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class ControllerClient implements ControllerChannel {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
     private static final long WARNING_INTERVAL_MS = 10_000;
+
+    /** A burst of requests raises the batching delay of a quiet broker by less. */
+    private static final long BUSY_DELAY_MS = 5;
 
     private final NodeRuntime runtime;
     private final Map<Integer, Endpoint> controllers;
@@ -170,10 +174,25 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void sendFollowerReport(FollowerReport report) {
+        sendAdvisory(new BrokerMessage.ReportFollowers(report));
+    }
+
+    @Override
+    public void reportRebuild() {
+        sendAdvisory(new BrokerMessage.Rebuilding());
+    }
+
+    @Override
+    public void sendLoadReport(LoadReport report) {
+        sendAdvisory(new BrokerMessage.ReportLoad(report));
+    }
+
+    /** Sends a message of version 2 that has no answer, if the controller reads it. */
+    private void sendAdvisory(BrokerMessage message) {
         if (identity != null
                 && getImage().getFeatureVersion() >= FeatureVersion.V2
                 && !links.isActiveBelowVersion(FeatureVersion.V2)) {
-            links.sendToActive(new BrokerMessage.ReportFollowers(report));
+            links.sendToActive(message);
         }
     }
 
@@ -252,12 +271,18 @@ public final class ControllerClient implements ControllerChannel {
                     diskStatus.getDurableWalPosition(),
                     diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull()));
-            if (runtime.batchingDelay().isAtMaximum() && !links.isActiveBelowVersion(FeatureVersion.V2)) {
-                links.sendToActive(new BrokerMessage.Saturated());
-            }
+            reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
                     processId, sequence, links.getStatedIncarnation(), profile, attempt.report()));
+        }
+    }
+
+    private void reportLoad() {
+        if (runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated()) {
+            sendAdvisory(new BrokerMessage.Saturated());
+        } else if (runtime.batchingDelay().getFetchDelayMs() >= BUSY_DELAY_MS) {
+            sendAdvisory(new BrokerMessage.Busy());
         }
     }
 

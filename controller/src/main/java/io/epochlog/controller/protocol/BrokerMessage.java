@@ -5,6 +5,7 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
+import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
@@ -86,4 +87,19 @@ public sealed interface BrokerMessage {
     @WireTag(190)
     @Since(2)
     record Saturated() implements BrokerMessage {}
+
+    /** Follows a heartbeat while the broker is not saturated, but delays responses to save CPU time. */
+    @WireTag(381)
+    @Since(2)
+    record Busy() implements BrokerMessage {}
+
+    /** Repeated while a broker copies its replicas for a long time, and suspends the return of its leaderships. */
+    @WireTag(350)
+    @Since(2)
+    record Rebuilding() implements BrokerMessage {}
+
+    /** Follows each window in which the broker has taken over no partition. It has no answer. */
+    @WireTag(420)
+    @Since(2)
+    record ReportLoad(LoadReport report) implements BrokerMessage {}
 }

@@ -23,6 +23,10 @@ public record MetadataReport(
     public static final long NO_IMAGE = -1;
     public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE);
 
+    public boolean isForeignTo(MetadataImage image) {
+        return clusterId != null && image.getClusterId() != null && !clusterId.equals(image.getClusterId());
+    }
+
     /** Returns whether {@code image} is of the broker's cluster, but lacks something that the broker has seen. */
     public boolean refusesImage(MetadataImage image) {
         return clusterId != null

@@ -205,7 +205,9 @@ public final class ClusterRecovery {
                                 + (localImage.getClusterId() != null
                                         ? "this controller's data directory"
                                         : "brokerId=" + selectNewest().getKey())
-                                + " belongs to clusterId=" + clusterId);
+                                + " belongs to clusterId=" + clusterId
+                                + ". Stop the nodes of the cluster that is not to be recovered,"
+                                + " move their data directories away, and run the command again");
             }
             if (options.lostBrokerIds().contains(brokerId)) {
                 throw new OperatorException(

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -120,16 +119,31 @@ public final class TopicOffsets {
             Arrays.fill(blocks, previousLength, blocks.length, EMPTY_BLOCK);
             heapBytes += (long) Integer.BYTES * (blocks.length - previousLength);
         }
-        List<CommittedOffset> oldEntries = readBlock(blockIndex);
-        @Nullable CommittedOffset[] slots = new CommittedOffset[BLOCK_PARTITION_COUNT];
-        oldEntries.forEach(entry -> slots[entry.partitionIndex() % BLOCK_PARTITION_COUNT] = entry);
-        changedEntries.forEach(entry -> slots[entry.partitionIndex() % BLOCK_PARTITION_COUNT] = removal ? null : entry);
-        List<CommittedOffset> newEntries =
-                Arrays.stream(slots).filter(Objects::nonNull).toList();
-        byte[] block = newEntries.isEmpty() ? EMPTY_BLOCK : OffsetCodec.encodeOffsets(newEntries);
-        heapBytes +=
-                computeBlockBytes(block, newEntries.size()) - computeBlockBytes(blocks[blockIndex], oldEntries.size());
-        offsetCount += newEntries.size() - oldEntries.size();
+        @Nullable CommittedOffset[] changes = new CommittedOffset[BLOCK_PARTITION_COUNT];
+        changedEntries.forEach(entry -> changes[entry.partitionIndex() % BLOCK_PARTITION_COUNT] = entry);
+        OffsetCodec.Reader reader = new OffsetCodec.Reader(ByteBuffer.wrap(blocks[blockIndex]));
+        // Entries are encoded as differences, so a change can also lengthen the next one.
+        OffsetCodec.Writer writer =
+                new OffsetCodec.Writer(blocks[blockIndex].length + 2 * OffsetCodec.getMaxEncodedBytes(changedEntries));
+        int oldCount = 0;
+        boolean hasOldEntry = reader.readEntry();
+        for (int slot = 0; slot < BLOCK_PARTITION_COUNT; slot++) {
+            CommittedOffset change = changes[slot];
+            if (change != null && !removal) {
+                writer.writeEntry(change);
+            }
+            if (hasOldEntry && reader.getPartitionIndex() % BLOCK_PARTITION_COUNT == slot) {
+                if (change == null) {
+                    writer.copyEntry(reader);
+                }
+                oldCount++;
+                hasOldEntry = reader.readEntry();
+            }
+        }
+        int newCount = writer.getEntryCount();
+        byte[] block = newCount == 0 ? EMPTY_BLOCK : writer.toBytes();
+        heapBytes += computeBlockBytes(block, newCount) - computeBlockBytes(blocks[blockIndex], oldCount);
+        offsetCount += newCount - oldCount;
         blocks[blockIndex] = block;
     }
 

@@ -4,15 +4,23 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
+import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicSetting;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -22,16 +30,13 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * AlterConfigs and IncrementalAlterConfigs, for topic settings and the reassignment throttle. Kafka's tools set a rate on
+ * AlterConfigs and IncrementalAlterConfigs, for topic settings, their defaults and the reassignment throttle. Kafka's tools set a rate on
  * each broker and list the throttled replicas on each topic. Here any broker's rate sets the one cluster-wide throttle,
  * and the lists are ignored, because the throttle applies to every reassignment. Confined to the state thread.
  */
 public final class AlterConfigsHandler {
     static final String THROTTLE_KEY = "leader.replication.throttled.rate";
     private static final Set<String> THROTTLE_KEYS = Set.of(THROTTLE_KEY, "follower.replication.throttled.rate");
-    private static final Set<String> IGNORED_TOPIC_KEYS =
-            Set.of("leader.replication.throttled.replicas", "follower.replication.throttled.replicas");
-
     private final BrokerContext context;
 
     public AlterConfigsHandler(BrokerContext context) {
@@ -54,7 +59,10 @@ public final class AlterConfigsHandler {
             Exchange exchange,
             IncrementalAlterConfigsRequestData request,
             Consumer<IncrementalAlterConfigsResponseData> callback) {
-        context.refreshImageIfAwaited(exchange, imageCurrent -> {
+        Stream<String> topicNames = request.resources().stream()
+                .filter(resource -> resource.resourceType() == ConfigResource.Type.TOPIC.id())
+                .map(resource -> resource.resourceName());
+        new PendingChange(exchange, 0, topicNames).runUnlessOutdated(imageCurrent -> {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
             var entries = new DuplicateEntries<>(
@@ -89,7 +97,8 @@ public final class AlterConfigsHandler {
         private final boolean validateOnly;
         private final CompletionBarrier barrier;
         private final Consumer<ApiError> onError;
-        private @Nullable String problem;
+        private @Nullable ApiError problem;
+        private @Nullable Consumer<Set<String>> policyEdit;
 
         Change(boolean validateOnly, CompletionBarrier barrier, Consumer<ApiError> onError) {
             this.validateOnly = validateOnly;
@@ -100,22 +109,41 @@ public final class AlterConfigsHandler {
         void addOperation(byte operation, String key, @Nullable String value) {
             if (operation == OpType.DELETE.id()) {
                 resetKeys.add(key);
-            } else if (operation != OpType.SET.id()) {
-                problem = "operation=" + operation + " on setting=" + key + " is not supported; use SET or DELETE";
             } else if (value == null) {
-                problem = "setting=" + key + " has no value";
-            } else {
+                problem = new ApiError(Errors.INVALID_REQUEST, "setting=" + key + " has no value");
+            } else if (settings.containsKey(key)) {
+                problem = new ApiError(Errors.INVALID_REQUEST, "setting=" + key + " has more than one value");
+            } else if (operation == OpType.SET.id() || TopicSetting.isDiscarded(key)) {
                 settings.put(key, value);
+            } else if (key.endsWith(TopicSetting.CLEANUP_POLICY.getKey())
+                    && (operation == OpType.APPEND.id() || operation == OpType.SUBTRACT.id())) {
+                List<String> elements =
+                        Arrays.stream(value.split(",")).map(String::strip).toList();
+                policyEdit = operation == OpType.APPEND.id()
+                        ? policies -> policies.addAll(elements)
+                        : policies -> elements.forEach(policies::remove);
+            } else {
+                problem = new ApiError(
+                        Errors.INVALID_CONFIG,
+                        "operation=" + operation + " is invalid for setting=" + key + "; use SET or DELETE");
+            }
+        }
+
+        private void applyPolicyEdit(String currentValue) {
+            if (policyEdit != null) {
+                Set<String> policies = new TreeSet<>(List.of(currentValue.split(",")));
+                policyEdit.accept(policies);
+                settings.put(TopicSetting.CLEANUP_POLICY.getKey(), String.join(",", policies));
             }
         }
 
         void applyTo(byte resourceType, String name, boolean imageCurrent) {
             if (problem != null) {
-                onError.accept(new ApiError(Errors.INVALID_CONFIG, problem));
+                onError.accept(problem);
             } else if (resourceType == ConfigResource.Type.TOPIC.id()) {
                 applyToTopic(name, imageCurrent);
             } else if (resourceType == ConfigResource.Type.BROKER.id()) {
-                applyToCluster();
+                applyToBrokers(name);
             } else {
                 onError.accept(new ApiError(
                         Errors.INVALID_REQUEST,
@@ -129,8 +157,7 @@ public final class AlterConfigsHandler {
                 onError.accept(ApiError.reportUnknownTopic(name, imageCurrent));
                 return;
             }
-            settings.keySet().removeAll(IGNORED_TOPIC_KEYS);
-            resetKeys.removeAll(IGNORED_TOPIC_KEYS);
+            applyPolicyEdit(topic.config().getValue(TopicSetting.CLEANUP_POLICY));
             context.forwardToController(
                     new ControllerRequest.AlterTopicSettings(topic.id(), settings, resetKeys, validateOnly),
                     0,
@@ -138,8 +165,37 @@ public final class AlterConfigsHandler {
                     onError);
         }
 
+        /** The empty {@code name} selects all brokers, which a default for topics needs. */
+        private void applyToBrokers(String name) {
+            applyPolicyEdit(context.getImage().getClusterSettings().getValue(TopicSetting.CLEANUP_POLICY));
+            Map<String, String> defaults = new TreeMap<>(settings);
+            defaults.keySet().removeAll(THROTTLE_KEYS);
+            List<String> resetDefaults =
+                    resetKeys.stream().filter(ClusterSettings::isKnownKey).toList();
+            boolean enabled = context.getImage().getFeatureVersion() >= FeatureVersion.V2;
+            if (!name.isEmpty() || (defaults.isEmpty() && (resetDefaults.isEmpty() || !enabled))) {
+                applyThrottle();
+            } else if (!enabled) {
+                onError.accept(new ApiError(
+                        Errors.INVALID_CONFIG,
+                        "a cluster-wide default needs featureVersion=2; run `epochlog cluster finalize-upgrade`"));
+            } else {
+                settings.keySet().retainAll(THROTTLE_KEYS);
+                barrier.addPart();
+                context.sendToController(
+                        new ControllerRequest.AlterClusterSettings(defaults, resetDefaults, validateOnly), 0, reply -> {
+                            if (reply instanceof ControllerReply.Failure failure) {
+                                onError.accept(ApiError.convertFailure(failure));
+                            } else {
+                                applyThrottle();
+                            }
+                            barrier.completePart();
+                        });
+            }
+        }
+
         /** Deleting another key succeeds without a change, since no other key can be set. */
-        private void applyToCluster() {
+        private void applyThrottle() {
             long bytesPerSecond = settings.isEmpty() ? MetadataImage.DEFAULT_REASSIGNMENT_THROTTLE : Long.MAX_VALUE;
             for (Map.Entry<String, String> setting : settings.entrySet()) {
                 if (!THROTTLE_KEYS.contains(setting.getKey())) {
@@ -147,7 +203,7 @@ public final class AlterConfigsHandler {
                             new ApiError(
                                     Errors.INVALID_CONFIG,
                                     "setting=" + setting.getKey()
-                                            + " cannot be changed while a broker runs; edit its configuration file and restart it"));
+                                            + " cannot be changed while a broker runs; edit its configuration file and restart it, or set a default for all brokers"));
                     return;
                 }
                 bytesPerSecond = Math.min(bytesPerSecond, parseRate(setting.getValue()));

@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
@@ -23,7 +24,9 @@ public final class CreatePartitionsHandler {
     }
 
     public void handleRequest(Exchange exchange, CreatePartitionsRequestData request) {
-        context.refresher().refreshImage(imageCurrent -> {
+        PendingChange pendingChange = new PendingChange(
+                exchange, request.timeoutMs(), request.topics().stream().map(CreatePartitionsTopic::name));
+        pendingChange.runUnlessOutdated(imageCurrent -> {
             CreatePartitionsResponseData response = new CreatePartitionsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<CreatePartitionsTopic> entries =

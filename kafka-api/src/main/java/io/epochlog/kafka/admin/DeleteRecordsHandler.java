@@ -6,10 +6,15 @@ import io.epochlog.kafka.common.EpochCommitWaiter;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -34,7 +39,9 @@ public final class DeleteRecordsHandler {
     }
 
     public void handleRequest(Exchange exchange, DeleteRecordsRequestData request) {
-        context.refreshImageIfAwaited(exchange, _ -> {
+        PendingChange pendingChange = new PendingChange(
+                exchange, request.timeoutMs(), request.topics().stream().map(DeleteRecordsTopic::name));
+        pendingChange.runUnlessOutdated(_ -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
@@ -116,16 +123,36 @@ public final class DeleteRecordsHandler {
             callback.accept(Errors.OFFSET_OUT_OF_RANGE);
             return;
         }
-        context.sendToController(
-                new ControllerRequest.DeleteRecords(leader.getPartitionId(), leader.getEpoch(), offset),
-                timeoutMs,
-                reply -> {
-                    if (reply instanceof ControllerReply.Failure failure) {
-                        callback.accept(ApiError.convertFailure(failure).error());
-                    } else {
-                        result.setLowWatermark(Math.max(offset, leader.getLog().getLogStartOffset()));
-                        callback.accept(Errors.NONE);
-                    }
-                });
+        PartitionId partitionId = leader.getPartitionId();
+        List<String> groupIds = Objects.requireNonNull(context.getImage().findTopic(partitionId.topicId()))
+                .config()
+                .protectedGroupIds();
+        ControllerRequest.DeleteRecords deletion =
+                new ControllerRequest.DeleteRecords(partitionId, leader.getEpoch(), offset, groupIds);
+        context.retentionChannel().limitToReleased(Map.of(partitionId, offset), false, limits -> {
+            long releasedOffset = limits.getOrDefault(partitionId, -1L);
+            if (releasedOffset == offset) {
+                sendDeletion(leader, deletion, timeoutMs, result, callback);
+            } else {
+                callback.accept(releasedOffset < 0 ? Errors.REQUEST_TIMED_OUT : Errors.POLICY_VIOLATION);
+            }
+        });
+    }
+
+    private void sendDeletion(
+            PartitionLeader leader,
+            ControllerRequest.DeleteRecords deletion,
+            int timeoutMs,
+            DeleteRecordsPartitionResult result,
+            Consumer<Errors> callback) {
+        context.sendToController(deletion, timeoutMs, reply -> {
+            if (reply instanceof ControllerReply.Failure failure) {
+                callback.accept(ApiError.convertFailure(failure).error());
+            } else {
+                result.setLowWatermark(
+                        Math.max(deletion.offset(), leader.getLog().getLogStartOffset()));
+                callback.accept(Errors.NONE);
+            }
+        });
     }
 }

@@ -3,11 +3,13 @@ package io.epochlog.kafka.admin;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicSetting;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
@@ -18,6 +20,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +37,14 @@ public final class DescribeConfigsHandler {
         for (TopicSetting setting : TopicSetting.values()) {
             boolean overridden = config.overrides().containsKey(setting.getKey());
             entries.add(createEntry(
-                    setting.getKey(),
-                    config.getValue(setting),
-                    overridden ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG));
+                            setting.getKey(),
+                            config.getValue(setting),
+                            overridden
+                                    ? ConfigSource.TOPIC_CONFIG
+                                    : getDefaultSource(config.getDefaults(), setting.getClusterKey()))
+                    .setConfigType(DescribeConfigsResponse.ConfigType.valueOf(
+                                    setting.getKind().name())
+                            .id()));
         }
         return entries;
     }
@@ -60,16 +68,43 @@ public final class DescribeConfigsHandler {
                             .removeIf(entry -> !resource.configurationKeys().contains(entry.name()));
                 }
                 if (request.includeSynonyms()) {
-                    result.configs()
-                            .forEach(entry -> entry.synonyms()
-                                    .add(new DescribeConfigsSynonym()
-                                            .setName(entry.name())
-                                            .setValue(entry.value())
-                                            .setSource(entry.configSource())));
+                    result.configs().forEach(this::addSynonyms);
                 }
             }
             exchange.sendResponse(response);
         });
+    }
+
+    /** Lists the value in effect, and then the defaults that it overrides. */
+    private void addSynonyms(DescribeConfigsResourceResult entry) {
+        TopicSetting setting = findSetting(entry.name());
+        if (setting == null || entry.configSource() == ConfigSource.TOPIC_CONFIG.id()) {
+            entry.synonyms().add(createSynonym(entry.name(), entry.value(), entry.configSource()));
+        }
+        if (setting != null) {
+            String key = setting.getClusterKey();
+            String clusterValue =
+                    context.getImage().getClusterSettings().overrides().get(key);
+            if (clusterValue != null) {
+                entry.synonyms().add(createSynonym(key, clusterValue, ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG.id()));
+            }
+            entry.synonyms()
+                    .add(createSynonym(
+                            key, ClusterSettings.DEFAULTS.getValue(setting), ConfigSource.DEFAULT_CONFIG.id()));
+        }
+    }
+
+    private static DescribeConfigsSynonym createSynonym(String key, String value, byte source) {
+        return new DescribeConfigsSynonym().setName(key).setValue(value).setSource(source);
+    }
+
+    /** {@code key} is the name of a topic setting or of its cluster-wide default. */
+    private static @Nullable TopicSetting findSetting(String key) {
+        return Arrays.stream(TopicSetting.values())
+                .filter(setting ->
+                        setting.getKey().equals(key) || setting.getClusterKey().equals(key))
+                .findFirst()
+                .orElse(null);
     }
 
     private @Nullable ApiError addEntries(
@@ -78,7 +113,9 @@ public final class DescribeConfigsHandler {
         if (resource.resourceType() == ConfigResource.Type.TOPIC.id()) {
             Topic topic = context.getImage().findTopic(name);
             if (topic == null) {
-                return ApiError.reportUnknownTopic(name, imageCurrent);
+                return org.apache.kafka.common.internals.Topic.isValid(name)
+                        ? ApiError.reportUnknownTopic(name, imageCurrent)
+                        : new ApiError(Errors.INVALID_TOPIC_EXCEPTION, "topic name '" + name + "' is invalid");
             }
             entries.addAll(describeTopicConfig(topic.config()));
             return null;
@@ -104,6 +141,9 @@ public final class DescribeConfigsHandler {
                             .setReadOnly(true)));
         }
         // The empty name selects the cluster-wide settings.
+        ClusterSettings defaults = context.getImage().getClusterSettings();
+        (name.isEmpty() ? defaults.overrides() : defaults.listValues())
+                .forEach((key, value) -> entries.add(createEntry(key, value, getDefaultSource(defaults, key))));
         long throttle = context.getImage().getReassignmentThrottle();
         entries.add(createEntry(
                 AlterConfigsHandler.THROTTLE_KEY,
@@ -120,5 +160,11 @@ public final class DescribeConfigsHandler {
                 .setValue(value)
                 .setConfigSource(source.id())
                 .setDocumentation(null);
+    }
+
+    private static ConfigSource getDefaultSource(ClusterSettings defaults, String key) {
+        return defaults.overrides().containsKey(key)
+                ? ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG
+                : ConfigSource.DEFAULT_CONFIG;
     }
 }

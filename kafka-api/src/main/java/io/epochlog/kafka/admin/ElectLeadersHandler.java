@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData.TopicPartitions;
@@ -36,7 +38,10 @@ public final class ElectLeadersHandler {
             exchange.sendResponse(new ElectLeadersResponseData().setErrorCode(Errors.INVALID_REQUEST.code()));
             return;
         }
-        context.refresher().refreshImage(imageCurrent -> {
+        Stream<String> topicNames = Stream.ofNullable(request.topicPartitions())
+                .flatMap(Collection::stream)
+                .map(TopicPartitions::topic);
+        new PendingChange(exchange, request.timeoutMs(), topicNames).runUnlessOutdated(imageCurrent -> {
             ElectLeadersResponseData response = new ElectLeadersResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             Collection<TopicPartitions> requestedTopics =

@@ -1,8 +1,10 @@
 package io.epochlog.kafka.admin;
 
+import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.TopicSetting;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -45,7 +47,10 @@ final class LegacyAlterConfigs {
     private static List<String> listKeys(byte resourceType) {
         return resourceType == ConfigResource.Type.TOPIC.id()
                 ? Arrays.stream(TopicSetting.values()).map(TopicSetting::getKey).toList()
-                : List.of(AlterConfigsHandler.THROTTLE_KEY);
+                : Stream.concat(
+                                Stream.of(AlterConfigsHandler.THROTTLE_KEY),
+                                ClusterSettings.DEFAULTS.listValues().keySet().stream())
+                        .toList();
     }
 
     private static AlterableConfig createOperation(OpType type, String key) {

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.admin;
 
+import io.epochlog.kafka.audit.AuditLog;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -7,71 +8,73 @@ import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
 import io.epochlog.kafka.session.RequestDecoder;
+import io.epochlog.kafka.session.UsageSampler;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.PartitionLog;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the {@link OperatorProtocol}. Only decoding happens off the state thread. */
 public final class OperatorHandler implements RequestDecoder {
-    private static final Logger LOG = LoggerFactory.getLogger(OperatorHandler.class);
+
     private static final int ELECTION_TIMEOUT_MS = 15_000;
 
     /** For each replica of a request that names several, so that the response does not grow with their age. */
     private static final int MAX_LISTED_EPOCHS = 64;
 
     private final BrokerContext context;
+    private final UsageSampler usageSampler;
 
-    public OperatorHandler(BrokerContext context) {
+    public OperatorHandler(BrokerContext context, UsageSampler usageSampler) {
+        this.usageSampler = usageSampler;
         this.context = context;
     }
 
     @Override
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
         OperatorRequest request = OperatorProtocol.REQUEST_CODEC.decode(body);
+        int responseVersion = OperatorProtocol.negotiateVersion(header.clientId());
         return exchange -> handleRequest(
                 request,
-                exchange.getSession().getClientAddress(),
-                response -> exchange.sendBytes(OperatorProtocol.RESPONSE_CODEC.encode(response)));
+                exchange,
+                response -> exchange.sendBytes(OperatorProtocol.encodeResponse(response, responseVersion)));
     }
 
-    private void handleRequest(OperatorRequest request, InetAddress sender, Consumer<OperatorResponse> callback) {
+    private void handleRequest(OperatorRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {
         switch (request) {
             case OperatorRequest.DescribeCluster _ ->
-                context.refresher().refreshImage(imageCurrent -> callback.accept(describeCluster(imageCurrent)));
+                context.refresher()
+                        .refreshImage(imageCurrent -> callback.accept(describeCluster(
+                                imageCurrent,
+                                exchange.getSession().getListener().name())));
             case OperatorRequest.DescribeTopic(String name) ->
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeTopic(name, imageCurrent)));
             case OperatorRequest.DescribeReplicas(List<PartitionId> partitionIds) ->
-                callback.accept(describeReplicas(partitionIds));
+                sendReplicaStates(partitionIds, callback);
             case OperatorRequest.DescribeControllers(int timeoutMs) ->
                 context.sendToController(
                         new ControllerRequest.DescribeControllers(),
                         timeoutMs,
                         reply -> callback.accept(describeControllers(reply)));
-            case OperatorRequest.DescribeGaps(String name) ->
-                context.refresher().refreshImage(imageCurrent -> callback.accept(describeGaps(name, imageCurrent)));
-            case OperatorRequest.ListSlowBrokers _ ->
-                callback.accept(new OperatorResponse.SlowBrokers(
-                        context.controller().getImage().listSlowBrokerIds()));
+            case OperatorRequest.DescribeUsage _ -> callback.accept(usageSampler.createReport());
             case OperatorRequest.ListQuarantineFiles _ ->
                 context.store()
                         .getQuarantine()
@@ -86,34 +89,48 @@ public final class OperatorHandler implements RequestDecoder {
                                 position,
                                 range -> callback.accept(new OperatorResponse.QuarantineBytes(range)),
                                 failure -> callback.accept(describeReadFailure(failure)));
+            case OperatorRequest.PreviewSettings preview ->
+                context.refresher()
+                        .refreshImage(_ -> callback.accept(new SettingsPreview(context, preview).listDeletions()));
+            case OperatorRequest.SetProtection _
+            when context.getImage().getFeatureVersion() < FeatureVersion.V2 ->
+                callback.accept(new OperatorResponse.Failure(
+                        "a protected group needs featureVersion=2; run `epochlog cluster finalize-upgrade`"));
+            case OperatorRequest.SetProtection(UUID topicId, String groupId, boolean enabled) ->
+                forwardRequest(new ControllerRequest.SetProtection(topicId, groupId, enabled), exchange, callback);
+            case OperatorRequest.ReleaseOffsets release ->
+                context.refresher().refreshImage(_ -> releaseOffsets(release, callback));
             case OperatorRequest.ChecksumRange range ->
                 new RangeChecksummer(context, range, callback).readNextBatches();
             case OperatorRequest.DeclareLost(BrokerIncarnation broker) ->
-                forwardRequest(new ControllerRequest.DeclareLost(broker), sender, callback);
+                forwardRequest(new ControllerRequest.DeclareLost(broker), exchange, callback);
             case OperatorRequest.ForceElection(PartitionId partitionId, int brokerId) ->
-                forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId), sender, callback);
+                forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId), exchange, callback);
             case OperatorRequest.SetDraining(int brokerId, boolean draining) ->
-                forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), sender, callback);
+                forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), exchange, callback);
             case OperatorRequest.Decommission(int brokerId) ->
-                forwardRequest(new ControllerRequest.Decommission(brokerId), sender, callback);
+                forwardRequest(new ControllerRequest.Decommission(brokerId), exchange, callback);
             case OperatorRequest.CancelDecommission(int brokerId) ->
-                forwardRequest(new ControllerRequest.CancelDecommission(brokerId), sender, callback);
+                forwardRequest(new ControllerRequest.CancelDecommission(brokerId), exchange, callback);
             case OperatorRequest.ListWritablePartitions _ ->
                 callback.accept(new OperatorResponse.WritablePartitions(context.store().listPartitions().stream()
                         .filter(this::isWritable)
                         .toList()));
             case OperatorRequest.AddControllers add ->
-                forwardRequest(new ControllerRequest.AddControllers(add.endpoints()), sender, callback);
+                forwardRequest(new ControllerRequest.AddControllers(add.endpoints()), exchange, callback);
             case OperatorRequest.FinalizeUpgrade _ ->
-                forwardRequest(new ControllerRequest.FinalizeUpgrade(), sender, callback);
+                forwardRequest(new ControllerRequest.FinalizeUpgrade(), exchange, callback);
         }
     }
 
-    private OperatorResponse describeCluster(boolean imageCurrent) {
+    /** Gives each broker the endpoint of the caller's listener, if it has that. */
+    private OperatorResponse describeCluster(boolean imageCurrent, String listenerName) {
         MetadataImage image = context.getImage();
         return new OperatorResponse.Cluster(
                 imageCurrent,
-                List.copyOf(image.getBrokers()),
+                image.getBrokers().stream()
+                        .map(broker -> broker.withProfile(broker.profile().selectListener(listenerName)))
+                        .toList(),
                 image.getTopics().stream().map(Topic::name).sorted().toList());
     }
 
@@ -123,7 +140,8 @@ public final class OperatorHandler implements RequestDecoder {
                         status.activeControllerId(),
                         status.controllers().keySet().stream().sorted().toList(),
                         status.failedControllerIds(),
-                        status.diskFullBrokerIds())
+                        status.diskFullBrokerIds(),
+                        status.balancingLoad())
                 : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message());
     }
 
@@ -135,27 +153,44 @@ public final class OperatorHandler implements RequestDecoder {
                 : new OperatorResponse.TopicState(topic);
     }
 
+    private void releaseOffsets(OperatorRequest.ReleaseOffsets request, Consumer<OperatorResponse> callback) {
+        Topic topic = context.getImage().findTopic(request.topicId());
+        if (topic == null || !topic.config().protectedGroupIds().contains(request.groupId())) {
+            callback.accept(new OperatorResponse.Failure("the group does not protect topicId=" + request.topicId()));
+            return;
+        }
+        Map<PartitionId, Long> offsets = new TreeMap<>();
+        request.offsetsByPartition()
+                .forEach((index, offset) -> offsets.put(new PartitionId(topic.id(), index), offset));
+        context.retentionChannel()
+                .requestRelease(
+                        request.groupId(),
+                        offsets,
+                        false,
+                        reply -> callback.accept(new OperatorResponse.ReleasedOffsets(reply.offsets())));
+    }
+
     private boolean isWritable(PartitionId partitionId) {
         PartitionLeader leader = context.leaders()
                 .findServingLeader(context.getImage().findTopic(partitionId.topicId()), partitionId.index(), -1);
         return leader != null && leader.canCommit();
     }
 
-    private OperatorResponse describeGaps(String name, boolean imageCurrent) {
-        OperatorResponse response = describeTopic(name, imageCurrent);
-        if (!(response instanceof OperatorResponse.TopicState(Topic topic))) {
-            return response;
-        }
-        Map<Integer, OffsetGaps> gapsByPartition = new TreeMap<>();
-        for (int index = 0; index < topic.partitions().size(); index++) {
-            gapsByPartition.put(index, topic.partitions().get(index).getGaps());
-        }
-        gapsByPartition.values().removeIf(OffsetGaps::isEmpty);
-        return new OperatorResponse.TopicGaps(gapsByPartition);
-    }
-
     private static OperatorResponse describeReadFailure(IOException failure) {
         return new OperatorResponse.Failure("cannot read the quarantine: " + failure);
+    }
+
+    private void sendReplicaStates(List<PartitionId> partitionIds, Consumer<OperatorResponse> callback) {
+        Runnable answer = () -> callback.accept(describeReplicas(partitionIds));
+        PartitionLog log = partitionIds.size() == 1 ? context.store().findLog(partitionIds.getFirst()) : null;
+        if (log == null) {
+            answer.run();
+        } else {
+            log.runWithEpochHistory(
+                    answer,
+                    () -> callback.accept(new OperatorResponse.Failure(
+                            "cannot read the old epochs of partition=" + log.getPartitionId())));
+        }
     }
 
     private OperatorResponse describeReplicas(List<PartitionId> partitionIds) {
@@ -163,11 +198,11 @@ public final class OperatorHandler implements RequestDecoder {
         for (PartitionId partitionId : new LinkedHashSet<>(partitionIds)) {
             PartitionLog log = context.store().findLog(partitionId);
             if (log != null) {
-                List<EpochEntry> history = log.getEpochHistory().getEntries();
+                List<EpochEntry> history = log.getEpochHistory().getResidentEntries();
                 replicas.add(new ReplicaState(
                         partitionId,
                         partitionIds.size() == 1
-                                ? history
+                                ? log.getEpochHistory().getEntries()
                                 : history.subList(Math.max(0, history.size() - MAX_LISTED_EPOCHS), history.size()),
                         log.getLogStartOffset(),
                         log.getHighWatermark(),
@@ -180,8 +215,31 @@ public final class OperatorHandler implements RequestDecoder {
     }
 
     /** These requests can give up or move data, so each is logged. */
-    private void forwardRequest(ControllerRequest request, InetAddress sender, Consumer<OperatorResponse> callback) {
-        LOG.warn("operator at {} requested {}", sender.getHostAddress(), request);
+    private void forwardRequest(ControllerRequest request, Exchange exchange, Consumer<OperatorResponse> responder) {
+        String action = request.getClass().getSimpleName();
+        Topic topic = switch (request) {
+            case ControllerRequest.ForceElection election ->
+                context.getImage().findTopic(election.partitionId().topicId());
+            case ControllerRequest.SetProtection protection ->
+                context.getImage().findTopic(protection.topicId());
+            default -> null;
+        };
+        AuditLog.logRequest(exchange, action, List.of((topic == null ? "" : "topic=" + topic.name() + " ") + request));
+        Consumer<OperatorResponse> callback = response -> {
+            AuditLog.logResult(
+                    exchange,
+                    action,
+                    response instanceof OperatorResponse.Failure failure ? failure.message() : "success");
+            responder.accept(response);
+        };
+        new PendingChange(exchange)
+                .runUnlessOutdated(
+                        _ -> sendChange(request, callback),
+                        reason -> callback.accept(new OperatorResponse.Failure(
+                                "the change was not executed, because " + reason + "; run the command again")));
+    }
+
+    private void sendChange(ControllerRequest request, Consumer<OperatorResponse> callback) {
         context.sendToController(
                 request,
                 ELECTION_TIMEOUT_MS,

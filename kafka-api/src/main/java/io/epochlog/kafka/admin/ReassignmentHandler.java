@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -38,7 +39,9 @@ public final class ReassignmentHandler {
     }
 
     public void handleAlterRequest(Exchange exchange, AlterPartitionReassignmentsRequestData request) {
-        context.refresher().refreshImage(imageCurrent -> {
+        PendingChange pendingChange = new PendingChange(
+                exchange, request.timeoutMs(), request.topics().stream().map(ReassignableTopic::name));
+        pendingChange.runUnlessOutdated(imageCurrent -> {
             AlterPartitionReassignmentsResponseData response = new AlterPartitionReassignmentsResponseData()
                     .setAllowReplicationFactorChange(request.allowReplicationFactorChange())
                     .setErrorMessage(null);

@@ -5,6 +5,7 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicIds;
@@ -72,7 +73,9 @@ public final class TopicAdminHandler {
                 : request.topicNames().stream()
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
-        context.refreshImageIfAwaited(exchange, imageCurrent -> {
+        PendingChange pendingChange = new PendingChange(
+                exchange, request.timeoutMs(), requestedTopics.stream().map(DeleteTopicState::name));
+        pendingChange.runUnlessOutdated(imageCurrent -> {
             DeleteTopicsResponseData response = new DeleteTopicsResponseData()
                     .setResponses(
                             new DeletableTopicResultCollection(KafkaIds.computeTopicCapacity(exchange.getSizeBytes())));
@@ -155,7 +158,7 @@ public final class TopicAdminHandler {
                 validateOnly);
     }
 
-    private static void setCreationResult(
+    private void setCreationResult(
             CreatableTopicResult result, ControllerRequest.CreateTopic creation, ControllerReply reply) {
         if (reply instanceof ControllerReply.Failure failure) {
             ApiError error = ApiError.convertFailure(failure);
@@ -166,8 +169,9 @@ public final class TopicAdminHandler {
         result.setTopicId(creation.validateOnly() ? Uuid.ZERO_UUID : KafkaIds.toKafkaUuid(created.topicId()))
                 .setNumPartitions(created.partitionCount())
                 .setReplicationFactor((short) created.replicationFactor());
-        for (DescribeConfigsResourceResult config :
-                DescribeConfigsHandler.describeTopicConfig(new TopicConfig(creation.settings()))) {
+        for (DescribeConfigsResourceResult config : DescribeConfigsHandler.describeTopicConfig(TopicConfig.DEFAULTS
+                .withDefaults(context.getImage().getClusterSettings())
+                .mergeSettings(creation.settings(), List.of()))) {
             result.configs()
                     .add(new CreatableTopicConfigs()
                             .setName(config.name())

@@ -11,13 +11,11 @@ public record CurrentLeader(
         int epoch,
         Endpoint endpoint,
         @Nullable String rack) {
-    public static @Nullable CurrentLeader convertHint(LeaderResolver.@Nullable LeaderHint hint) {
-        return hint == null
+
+    public static @Nullable CurrentLeader convertHint(LeaderResolver.@Nullable LeaderHint hint, String listenerName) {
+        Endpoint endpoint = hint == null ? null : hint.broker().profile().findKafkaEndpoint(listenerName);
+        return hint == null || endpoint == null
                 ? null
-                : new CurrentLeader(
-                        hint.getBrokerId(),
-                        hint.epoch(),
-                        hint.broker().profile().kafkaEndpoint(),
-                        KafkaIds.findRack(hint.broker()));
+                : new CurrentLeader(hint.getBrokerId(), hint.epoch(), endpoint, KafkaIds.findRack(hint.broker()));
     }
 }

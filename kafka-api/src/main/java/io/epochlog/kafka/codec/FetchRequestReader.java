@@ -18,6 +18,7 @@ public final class FetchRequestReader extends RequestReader {
     private int maxWaitMs;
     private int minBytes;
     private int maxBytes;
+    private boolean readCommitted;
     private int sessionId;
     private int sessionEpoch;
     private int currentLeaderEpoch;
@@ -36,6 +37,10 @@ public final class FetchRequestReader extends RequestReader {
 
     public int getMaxBytes() {
         return maxBytes;
+    }
+
+    public boolean isReadCommitted() {
+        return readCommitted;
     }
 
     public int getSessionId() {
@@ -83,7 +88,7 @@ public final class FetchRequestReader extends RequestReader {
         maxWaitMs = input.readInt();
         minBytes = input.readInt();
         maxBytes = input.readInt();
-        input.skipBytes(1); // The isolation level: without transactions, both levels read the same records.
+        readCommitted = input.readByte() != 0;
         sessionId = version >= FIRST_VERSION_WITH_SESSIONS ? input.readInt() : 0;
         sessionEpoch = version >= FIRST_VERSION_WITH_SESSIONS ? input.readInt() : -1;
     }

@@ -1,6 +1,8 @@
 package io.epochlog.kafka.codec;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.TransactionRange;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ public final class FetchResponseWriter extends ResponseWriter<FetchResult> {
 
     @Override
     int computeMaxVariableBytes(FetchResult result) {
-        return result.recordBytes;
+        return result.recordBytes + result.abortedTransactions.size() * (2 * Long.BYTES + 1);
     }
 
     @Override
@@ -40,7 +42,7 @@ public final class FetchResponseWriter extends ResponseWriter<FetchResult> {
         if (version >= FetchRequestReader.FIRST_VERSION_WITH_LOG_START) {
             output.putLong(result.logStartOffset);
         }
-        writeLength(0); // Aborted transactions.
+        writeAbortedTransactions(result.abortedTransactions);
         if (version >= FetchRequestReader.FIRST_VERSION_WITH_RACKS) {
             output.putInt(-1); // No preferred read replica.
         }
@@ -55,6 +57,15 @@ public final class FetchResponseWriter extends ResponseWriter<FetchResult> {
 
     @Override
     void writeTrailingFields() {}
+
+    private void writeAbortedTransactions(List<TransactionRange> aborts) {
+        writeLength(aborts.size());
+        for (int index = 0; index < aborts.size(); index++) {
+            output.putLong(aborts.get(index).producerId())
+                    .putLong(aborts.get(index).firstOffset());
+            writeTaggedFieldCount(0);
+        }
+    }
 
     private void writeTaggedFields(@Nullable LogPosition divergence, @Nullable CurrentLeader leader) {
         writeTaggedFieldCount((divergence == null ? 0 : 1) + (leader == null ? 0 : 1));

@@ -1,7 +1,9 @@
 package io.epochlog.kafka.codec;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.TransactionRange;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a Fetch response. */
@@ -11,6 +13,7 @@ public abstract class FetchResult extends PartitionResult {
     protected long logStartOffset = -1;
     protected @Nullable LogPosition divergence;
     protected int recordBytes;
+    protected List<TransactionRange> abortedTransactions = List.of();
 
     /** Writes {@code recordBytes} bytes, at least one, at the position of {@code target}. */
     protected abstract void writeRecords(ByteBuffer target);

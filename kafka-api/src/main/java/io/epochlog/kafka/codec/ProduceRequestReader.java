@@ -7,13 +7,19 @@ public final class ProduceRequestReader extends RequestReader {
     static final short FIRST_FLEXIBLE_VERSION = 9;
 
     private ByteBuffer buffer = ByteBuffer.allocate(0);
-    private boolean transactional;
+    private int transactionalIdPosition;
+    private int transactionalIdLength;
     private short acks;
     private int batchPosition;
     private int batchBytes;
 
     public boolean isTransactional() {
-        return transactional;
+        return transactionalIdLength >= 0;
+    }
+
+    /** Requires {@link #isTransactional}. */
+    public String getTransactionalId() {
+        return input.getUtf8Text(transactionalIdPosition, transactionalIdLength);
     }
 
     public short getAcks() {
@@ -29,8 +35,8 @@ public final class ProduceRequestReader extends RequestReader {
     void readRequestFields(ByteBuffer body) {
         buffer = body;
         input.setFlexible(version >= FIRST_FLEXIBLE_VERSION);
-        int transactionalIdLength = input.readStringLength();
-        transactional = transactionalIdLength >= 0;
+        transactionalIdLength = input.readStringLength();
+        transactionalIdPosition = input.getPosition();
         input.skipBytes(Math.max(0, transactionalIdLength));
         acks = input.readShort();
         input.skipBytes(Integer.BYTES); // The timeout.

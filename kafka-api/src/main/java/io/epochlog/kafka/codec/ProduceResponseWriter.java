@@ -23,7 +23,7 @@ public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
 
     @Override
     void writePartitionFields(ProduceResult result) {
-        output.putLong(result.baseOffset).putLong(-1); // No log append time.
+        output.putLong(result.baseOffset).putLong(result.logAppendTimeMs);
         if (version >= FIRST_VERSION_WITH_LOG_START) {
             output.putLong(result.logStartOffset);
         }

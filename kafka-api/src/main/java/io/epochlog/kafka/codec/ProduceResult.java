@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** One partition of a Produce response. */
 public class ProduceResult extends PartitionResult {
     protected long baseOffset;
+    protected long logAppendTimeMs = -1;
     protected long logStartOffset;
     protected @Nullable String errorMessage;
 }

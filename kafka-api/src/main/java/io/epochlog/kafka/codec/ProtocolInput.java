@@ -42,6 +42,11 @@ final class ProtocolInput {
         index = arrayOffset + position;
     }
 
+    byte readByte() {
+        skipBytes(1);
+        return bytes[index - 1];
+    }
+
     short readShort() {
         skipBytes(Short.BYTES);
         return (short) (bytes[index - 2] << 8 | (bytes[index - 1] & 0xFF));
@@ -107,6 +112,10 @@ final class ProtocolInput {
     /** Returns the text at {@code position} with one character per byte, so that any bytes can be written back unchanged. */
     String getText(int position, int length) {
         return length == 0 ? "" : new String(bytes, arrayOffset + position, length, StandardCharsets.ISO_8859_1);
+    }
+
+    String getUtf8Text(int position, int length) {
+        return new String(bytes, arrayOffset + position, length, StandardCharsets.UTF_8);
     }
 
     /** Returns whether {@link #getText} would return {@code text}. */

@@ -38,9 +38,9 @@ public abstract class ResponseWriter<R extends PartitionResult> {
     }
 
     /** Returns an upper bound of what {@link #writeResponse} writes. */
-    public final int computeMaxSizeBytes(List<R> results) {
+    public final int computeMaxSizeBytes(List<? extends R> results, int resultCount) {
         int sizeBytes = MAX_FIXED_BYTES;
-        for (int index = 0; index < results.size(); index++) {
+        for (int index = 0; index < resultCount; index++) {
             R result = results.get(index);
             sizeBytes += MAX_FIXED_BYTES + result.topicKey.name().length() + computeMaxVariableBytes(result);
             if (result.currentLeader != null) {
@@ -50,8 +50,9 @@ public abstract class ResponseWriter<R extends PartitionResult> {
         return sizeBytes;
     }
 
-    /** Writes the response at the position of {@code target}. */
-    public final void writeResponse(ByteBuffer target, int correlationId, short responseVersion, List<R> results) {
+    /** Writes a response of the first {@code resultCount} results at the position of {@code target}. */
+    public final void writeResponse(
+            ByteBuffer target, int correlationId, short responseVersion, List<? extends R> results, int resultCount) {
         output = target;
         version = responseVersion;
         flexible = version >= firstFlexibleVersion;
@@ -60,7 +61,7 @@ public abstract class ResponseWriter<R extends PartitionResult> {
         target.putInt(0).putInt(correlationId);
         writeTaggedFieldCount(0);
         writeLeadingFields();
-        writeTopics(results);
+        writeTopics(results, resultCount);
         writeTrailingFields();
         writeTaggedFieldCount(leadersByBrokerId.isEmpty() ? 0 : 1);
         if (!leadersByBrokerId.isEmpty()) {
@@ -125,14 +126,14 @@ public abstract class ResponseWriter<R extends PartitionResult> {
         }
     }
 
-    private void writeTopics(List<R> results) {
+    private void writeTopics(List<? extends R> results, int resultCount) {
         int topicCount = 0;
-        for (int index = 0; index < results.size(); index = findTopicEnd(results, index)) {
+        for (int index = 0; index < resultCount; index = findTopicEnd(results, resultCount, index)) {
             topicCount++;
         }
         writeLength(topicCount);
-        for (int index = 0; index < results.size(); ) {
-            int endIndex = findTopicEnd(results, index);
+        for (int index = 0; index < resultCount; ) {
+            int endIndex = findTopicEnd(results, resultCount, index);
             writeTopicKey(results.get(index).topicKey);
             writeLength(endIndex - index);
             while (index < endIndex) {
@@ -144,9 +145,9 @@ public abstract class ResponseWriter<R extends PartitionResult> {
         }
     }
 
-    private int findTopicEnd(List<R> results, int startIndex) {
+    private int findTopicEnd(List<? extends R> results, int resultCount, int startIndex) {
         int endIndex = startIndex + 1;
-        while (endIndex < results.size() && results.get(endIndex).topicKey.equals(results.get(startIndex).topicKey)) {
+        while (endIndex < resultCount && results.get(endIndex).topicKey.equals(results.get(startIndex).topicKey)) {
             endIndex++;
         }
         return endIndex;

@@ -30,6 +30,7 @@ public record ApiError(Errors error, String message) {
             case ELECTION_NOT_NEEDED -> Errors.ELECTION_NOT_NEEDED;
             case NO_ELIGIBLE_LEADER -> Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE;
             case NO_REASSIGNMENT_IN_PROGRESS -> Errors.NO_REASSIGNMENT_IN_PROGRESS;
+            case PROTECTED -> Errors.POLICY_VIOLATION;
             case STALE_EPOCH -> Errors.NOT_LEADER_OR_FOLLOWER;
         };
         return new ApiError(error, failure.message());

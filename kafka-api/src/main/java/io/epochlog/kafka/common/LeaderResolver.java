@@ -8,6 +8,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.EventLoop;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public final class LeaderResolver {
     /** The epoch of a request that names none. */
     public static final int NO_EPOCH = -1;
 
+    private final EventLoop loop;
     private final ControllerChannel controller;
     private final LocalReplicas replicas;
 
@@ -27,7 +29,8 @@ public final class LeaderResolver {
         }
     }
 
-    public LeaderResolver(ControllerChannel controller, LocalReplicas replicas) {
+    public LeaderResolver(EventLoop loop, ControllerChannel controller, LocalReplicas replicas) {
+        this.loop = loop;
         this.controller = controller;
         this.replicas = replicas;
     }
@@ -61,7 +64,10 @@ public final class LeaderResolver {
 
     /** Waits for the elections that this broker's followers or the active controller expect. */
     public void awaitElections(Runnable task) {
-        replicas.awaitElections(() -> controller.awaitElections(task));
+        // A failed broker's peer connections close just before its clients'.
+        // The second task runs after the loop has polled those connections again.
+        loop.executeAtLowPriority(
+                () -> loop.executeAtLowPriority(() -> replicas.awaitElections(() -> controller.awaitElections(task))));
     }
 
     /** Returns null if the image has no live leader. */

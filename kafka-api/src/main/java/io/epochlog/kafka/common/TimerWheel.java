@@ -26,7 +26,7 @@ public final class TimerWheel {
     }
 
     public long getNowMs() {
-        return loop.getMonotonicMs();
+        return loop.getEventMs();
     }
 
     /** Creates a stopped timer. */
@@ -95,7 +95,7 @@ public final class TimerWheel {
         public void run() {
             List<Entry> dueEntries = entries;
             entries = spareEntries;
-            long nowMs = getNowMs();
+            long nowMs = loop.getMonotonicMs();
             for (Entry entry : dueEntries) {
                 if (entry.slotTimeMs % SLOT_COUNT == slotIndex) {
                     entry.checkDeadline(nowMs);

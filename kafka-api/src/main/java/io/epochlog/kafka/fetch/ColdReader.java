@@ -3,11 +3,13 @@ package io.epochlog.kafka.fetch;
 import io.epochlog.kafka.session.MemoryBudget;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
+import io.epochlog.storage.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class ColdReader {
     private static final int MIN_SHARE_BYTES = 1 << 20;
 
     private final MemoryAccount account;
+    private final ReplayThrottle throttle;
     private final Iterator<FetchCursor> cursors;
     private final int maxBytes;
     private final int reservedBytes;
@@ -37,8 +40,14 @@ final class ColdReader {
     private boolean closed;
 
     /** {@code onCompletion} runs once the first of the {@code cursors} hold up to {@code responseBytes}, or one batch. */
-    ColdReader(MemoryAccount account, List<FetchCursor> cursors, int responseBytes, Runnable onCompletion) {
+    ColdReader(
+            MemoryAccount account,
+            ReplayThrottle throttle,
+            List<FetchCursor> cursors,
+            int responseBytes,
+            Runnable onCompletion) {
         this.account = account;
+        this.throttle = throttle;
         this.cursors = cursors.iterator();
         this.onCompletion = onCompletion;
         long shareBytes = Math.max(MIN_SHARE_BYTES, account.getLimitBytes() / (account.getReservationCount() + 2));
@@ -50,7 +59,7 @@ final class ColdReader {
     }
 
     void startReads() {
-        reservation = account.reserveBytes(reservedBytes, _ -> startRound());
+        reservation = account.reserveBytes(reservedBytes, _ -> throttle.executeWhenAllowed(this::startRound));
     }
 
     /** Frees the memory, once no read is in progress. Results that arrive later are dropped. */
@@ -63,6 +72,9 @@ final class ColdReader {
 
     /** A disk read transfers whole chunks, so none is started for the last half of a response. */
     private void startRound() {
+        if (closed) {
+            return;
+        }
         int maxReadCount = Math.min(MAX_READS_PER_ROUND, reservedBytes / MemoryBudget.MIN_DISK_READ_BYTES);
         while (cursors.hasNext()
                 && !responseFull
@@ -74,11 +86,23 @@ final class ColdReader {
                 int readBytes = (int) Math.min(cursor.getMaxBytes(), maxBytes - heldBytes - requestedBytes);
                 readCount++;
                 requestedBytes += readBytes;
-                log.read(cursor.getOffset(), log.getHighWatermark(), readBytes, ReadPriority.CONSUMER, result -> {
-                    readCount--;
-                    requestedBytes -= readBytes;
-                    handleBatches(cursor, result.getBatchesOrEmpty());
-                });
+                // Only the decrease of the lag is charged, so any number of groups catches up at any write rate.
+                long newBytes = cursor.countNewBytes(log);
+                throttle.chargeBytes(readBytes);
+                log.getCompaction()
+                        .readRecords(
+                                cursor.getOffset(),
+                                cursor.getEndOffset(log),
+                                readBytes,
+                                result -> findAborts(cursor, log, result, aborts -> {
+                                    readCount--;
+                                    requestedBytes -= readBytes;
+                                    throttle.chargeBytes(Math.max(
+                                                    0,
+                                                    result.getBatchesOrEmpty().remaining() - newBytes)
+                                            - readBytes);
+                                    handleResult(cursor, result, aborts);
+                                }));
             }
         }
         if (readCount == 0) {
@@ -86,18 +110,32 @@ final class ColdReader {
         }
     }
 
-    private void handleBatches(FetchCursor cursor, ByteBuffer batches) {
+    /** Finds the aborted transactions that the consumer must skip. The callback gets null after a failure. */
+    private static void findAborts(
+            FetchCursor cursor,
+            PartitionLog log,
+            ReadResult result,
+            Consumer<@Nullable List<TransactionRange>> callback) {
+        if (cursor.isReadCommitted() && result instanceof ReadResult.Batches read) {
+            log.getTransactions().findAborts(read.batches(), callback);
+        } else {
+            callback.accept(List.of());
+        }
+    }
+
+    private void handleResult(FetchCursor cursor, ReadResult result, @Nullable List<TransactionRange> aborts) {
+        ByteBuffer batches = result.getBatchesOrEmpty();
         if (closed) {
             closeReader();
             return;
         }
         if (cursor.findServingLeader() != null) {
-            if (!batches.hasRemaining()) {
+            if (!batches.hasRemaining() || aborts == null) {
                 // Retention overtook the read, or the data is damaged. The consumer's retry finds out which.
                 cursor.setError(Errors.KAFKA_STORAGE_ERROR);
             } else if (heldBytes == 0 || heldBytes + batches.remaining() <= maxBytes) {
                 heldBytes += batches.remaining();
-                cursor.holdRecords(batches);
+                cursor.holdRead(result, aborts);
             } else {
                 responseFull = true;
             }

@@ -15,9 +15,17 @@ final class CongestionDetector {
 
     private static final long MIN_QUEUEING_DELAY_MS = 10;
 
+    /** With fewer responses per window, a longer delay saves too few packets. */
+    private static final int MIN_PACING_SAMPLE_COUNT = 400;
+
+    private static final long MIN_PACING_QUEUEING_DELAY_MS = 5;
+    /** The batching delay settles at this multiple of the median queueing delay (journal/fleet-scale.md). */
+    private static final int PACING_FACTOR = 4;
+
     private final BatchingDelay delay;
     private int sampleCount;
     private int queuedSampleCount;
+    private int pacingSampleCount;
 
     CongestionDetector(EventLoop loop, BatchingDelay delay) {
         this.delay = delay;
@@ -27,11 +35,17 @@ final class CongestionDetector {
     /** Queues count from half the batching delay, so slow clients cannot hold that above twice what they lose anyway. */
     void recordQueueingDelay(long queueingDelayMs) {
         sampleCount++;
+        pacingSampleCount +=
+                queueingDelayMs >= Math.max(MIN_PACING_QUEUEING_DELAY_MS, delay.getFetchDelayMs() / PACING_FACTOR)
+                        ? 1
+                        : 0;
         queuedSampleCount += queueingDelayMs >= Math.max(MIN_QUEUEING_DELAY_MS, delay.getFetchDelayMs() / 2) ? 1 : 0;
     }
 
     private void completeWindow() {
         delay.setNetworkCongested(sampleCount >= MIN_SAMPLE_COUNT && 2 * queuedSampleCount > sampleCount);
+        delay.addNetworkDelayMs(sampleCount >= MIN_PACING_SAMPLE_COUNT && 2 * pacingSampleCount > sampleCount ? 1 : -1);
+        pacingSampleCount = 0;
         sampleCount = 0;
         queuedSampleCount = 0;
     }

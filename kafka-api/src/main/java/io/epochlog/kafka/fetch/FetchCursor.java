@@ -8,13 +8,18 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.LegacyErrors;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.DivergedPositions;
+import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.LeaderListener;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.Prefetchable;
 import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadResult;
+import io.epochlog.storage.TransactionRange;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +29,14 @@ import org.jspecify.annotations.Nullable;
  * and stays subscribed to its leader. Only a request moves it: sending records does not, because a request that omits
  * the partition means the same offset again. Confined to the state thread.
  */
-final class FetchCursor extends FetchResult implements LeaderListener {
+final class FetchCursor extends FetchResult implements LeaderListener, Prefetchable {
     private final BrokerContext context;
     private final Listener listener;
     private long fetchOffset;
     private int currentLeaderEpoch;
     private int lastFetchedEpoch;
     private int maxBytes;
+    private boolean readCommitted;
     private @Nullable PartitionLeader leader;
 
     /** The gaps against which the position was checked. */
@@ -38,6 +44,9 @@ final class FetchCursor extends FetchResult implements LeaderListener {
 
     /** The records of the next response, unless they are copied straight from the cache. */
     private @Nullable ByteBuffer heldBatches;
+
+    /** The disk read that owns the memory of {@link #heldBatches}. */
+    private @Nullable ReadResult heldRead;
 
     private long countedBytes;
 
@@ -58,6 +67,17 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         void handleInterruption(FetchCursor cursor);
 
         void handleLogStartChange(FetchCursor cursor);
+
+        /** Returns whether this is a full request, and the previous one had the same version and was sent to another leader. */
+        boolean isRetryAfterRedirect();
+
+        void handleRedirect(short version);
+
+        /** Returns the name of the broker's listener that the connection uses. */
+        String getListenerName();
+
+        /** The consumer asked for a position that is {@code recordCount} records below the log start. */
+        void handleExpiredPosition(FetchCursor cursor, long recordCount);
     }
 
     FetchCursor(BrokerContext context, Listener listener, TopicKey topicKey, int partitionIndex) {
@@ -65,6 +85,11 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         this.listener = listener;
         this.topicKey = topicKey;
         this.partitionIndex = partitionIndex;
+    }
+
+    @Override
+    public int prefetchState() {
+        return partitionIndex + (leader == null ? 0 : (int) leader.getLog().getHighWatermark());
     }
 
     TopicKey getTopicKey() {
@@ -84,12 +109,22 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         return maxBytes;
     }
 
+    boolean isReadCommitted() {
+        return readCommitted;
+    }
+
+    /** Returns the offset below which this consumer may read {@code log}. */
+    long getEndOffset(PartitionLog log) {
+        return readCommitted ? log.getStableOffset() : log.getHighWatermark();
+    }
+
     int getRecordBytes() {
         return recordBytes;
     }
 
     void updatePosition(FetchRequestReader request) {
         fetchOffset = request.getFetchOffset();
+        readCommitted = request.isReadCommitted();
         currentLeaderEpoch = request.getCurrentLeaderEpoch();
         lastFetchedEpoch = request.getLastFetchedEpoch();
         maxBytes = Math.max(1, request.getPartitionMaxBytes());
@@ -111,6 +146,10 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         }
         cancelSubscription();
         Topic topic = findTopic();
+        if (topic != null && topic.isInternal()) {
+            refuseInternalTopic();
+            return;
+        }
         leader = context.leaders().findServingLeader(topic, partitionIndex, currentLeaderEpoch);
         if (leader != null) {
             leader.addListener(this);
@@ -154,7 +193,7 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         return resultFinal ? null : leader;
     }
 
-    /** P2: returns the log if it has records at the fetch offset below the high watermark, and null otherwise. */
+    /** P2: returns the log if it has records at the fetch offset below {@link #getEndOffset}, and null otherwise. */
     @Nullable
     PartitionLog findReadableLog() {
         PartitionLeader servingLeader = findServingLeader();
@@ -163,7 +202,7 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         }
         PartitionLog log = servingLeader.getLog();
         long offset = getOffset();
-        return offset >= log.getLogStartOffset() && offset < log.getHighWatermark() ? log : null;
+        return offset >= log.getLogStartOffset() && offset < getEndOffset(log) ? log : null;
     }
 
     /** Returns the size of the readable batches. Those that have left the cache count as {@code sufficientBytes}: they are overdue. */
@@ -220,16 +259,33 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         } else {
             holdRecords(Objects.requireNonNull(log.readCached(getOffset(), log.getHighWatermark(), sizeBytes)));
         }
+        if (readCommitted) {
+            abortedTransactions = log.getTransactions().listCachedAborts(getOffset(), sizeBytes);
+        }
+    }
+
+    void holdRead(ReadResult result, List<TransactionRange> aborts) {
+        abortedTransactions = aborts;
+        holdRecords(result.getBatchesOrEmpty());
+        heldRead = result;
+    }
+
+    /** Returns the size of the cached records that were committed since the previous response, or 0 if it is unknown. */
+    long countNewBytes(PartitionLog log) {
+        return highWatermark < 0 || highWatermark >= log.getHighWatermark()
+                ? 0
+                : Math.max(0, log.countCommittedBytes(highWatermark));
     }
 
     /** Omits gap batches, which would move a client's position into the gap. */
-    void holdRecords(ByteBuffer batches) {
+    private void holdRecords(ByteBuffer batches) {
         heldBatches = gaps.isEmpty() ? batches : GapBatches.sliceBeforeGap(batches);
         recordBytes = heldBatches.remaining();
     }
 
     void clearRecords() {
-        heldBatches = null;
+        abortedTransactions = List.of();
+        releaseHeldBatches();
         recordBytes = 0;
     }
 
@@ -252,8 +308,13 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         if (servingLeader != null) {
             return setLogBounds(servingLeader) || recordBytes > 0;
         }
-        if (errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code() || errorCode == Errors.FENCED_LEADER_EPOCH.code()) {
-            currentLeader = CurrentLeader.convertHint(context.leaders().findHint(findTopic(), partitionIndex));
+        if (isFollowerRetry()) {
+            errorCode = Errors.NONE.code();
+        } else if (errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                || errorCode == Errors.FENCED_LEADER_EPOCH.code()) {
+            listener.handleRedirect(version);
+            currentLeader = CurrentLeader.convertHint(
+                    context.leaders().findHint(findTopic(), partitionIndex), listener.getListenerName());
         }
         errorCode = LegacyErrors.adaptFetchCode(errorCode, version);
         return true;
@@ -265,7 +326,15 @@ final class FetchCursor extends FetchResult implements LeaderListener {
             Objects.requireNonNull(leader).getLog().copyCached(getOffset(), recordBytes, target);
         } else {
             target.put(heldBatches);
-            heldBatches = null;
+            releaseHeldBatches();
+        }
+    }
+
+    private void releaseHeldBatches() {
+        heldBatches = null;
+        if (heldRead != null) {
+            heldRead.releaseBuffer();
+            heldRead = null;
         }
     }
 
@@ -308,6 +377,12 @@ final class FetchCursor extends FetchResult implements LeaderListener {
             if (!confirmed || !checkedLeader.isServing()) {
                 refuseAsNotServing();
             } else if (isOutOfRange(checkedLeader)) {
+                if (fetchOffset >= 0 && getOffset() < checkedLeader.getLog().getLogStartOffset()) {
+                    listener.handleExpiredPosition(
+                            this,
+                            gaps.countRecords(
+                                    fetchOffset, checkedLeader.getLog().getLogStartOffset()));
+                }
                 setError(Errors.OFFSET_OUT_OF_RANGE);
                 setLogBounds(checkedLeader);
             }
@@ -336,6 +411,28 @@ final class FetchCursor extends FetchResult implements LeaderListener {
         lastStableOffset = stableOffset;
         logStartOffset = earliestOffset;
         return changed;
+    }
+
+    /**
+     * Kafka's followers serve Fetch. Relying on that, {@code @platformatic/kafka} retries at the same broker without an epoch, and
+     * looks up the leader only after a success. An empty result provides that without reading a log that may be stale (R1). Every second
+     * response still has the error, so no client can wait here unaware.
+     */
+    private boolean isFollowerRetry() {
+        return errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                && topicKey.hasId()
+                && currentLeaderEpoch < 0
+                && listener.isRetryAfterRedirect();
+    }
+
+    /** Of the errors that Fetch may have, only this one is final and makes clients name the topic. */
+    private void refuseInternalTopic() {
+        setError(Errors.TOPIC_AUTHORIZATION_FAILED);
+        context.refusals()
+                .recordRefusal(
+                        RefusalLog.Kind.AUTHORIZATION,
+                        () -> "clients cannot fetch topic=" + Topic.OFFSETS_TOPIC_NAME
+                                + ", whose format differs from Kafka's; use OffsetFetch or `epochlog group describe`");
     }
 
     private void refuseAsNotServing() {

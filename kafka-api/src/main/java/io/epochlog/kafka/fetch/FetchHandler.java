@@ -21,6 +21,7 @@ import org.apache.kafka.common.message.RequestHeaderData;
 public final class FetchHandler implements InPlaceHandler {
     private final BrokerContext context;
     private final CongestionDetector congestionDetector;
+    private final ReplayThrottle replayThrottle;
     private final FetchRequestReader stateReader = new FetchRequestReader();
     private final FetchFrame frame = new FetchFrame();
     private final Metrics.Counter responseCounter;
@@ -31,6 +32,7 @@ public final class FetchHandler implements InPlaceHandler {
         this.context = context;
         BatchingDelay delay = context.runtime().batchingDelay();
         congestionDetector = new CongestionDetector(context.getLoop(), delay);
+        replayThrottle = new ReplayThrottle(context.getLoop(), delay);
         Metrics metrics = context.runtime().metrics();
         responseCounter = metrics.createCounter("kafka_fetch_responses_total", "Fetch responses to consumers");
         incrementalCounter = metrics.createCounter(
@@ -74,6 +76,10 @@ public final class FetchHandler implements InPlaceHandler {
         operation.startRequest(exchange, stateReader);
     }
 
+    ReplayThrottle getReplayThrottle() {
+        return replayThrottle;
+    }
+
     CongestionDetector getCongestionDetector() {
         return congestionDetector;
     }
@@ -108,12 +114,12 @@ public final class FetchHandler implements InPlaceHandler {
 
         @Override
         public int getMaxSizeBytes() {
-            return writer.computeMaxSizeBytes(results);
+            return writer.computeMaxSizeBytes(results, results.size());
         }
 
         @Override
         public void writeTo(ByteBuffer target) {
-            writer.writeResponse(target, correlationId, version, results);
+            writer.writeResponse(target, correlationId, version, results, results.size());
         }
     }
 }

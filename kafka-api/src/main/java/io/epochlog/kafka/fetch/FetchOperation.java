@@ -5,7 +5,9 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ConsumerState;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.Session;
+import io.epochlog.metadata.Topic;
 import io.epochlog.replication.PartitionLeader;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +44,11 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
     private int maxWaitMs;
     private int minBytes;
     private int maxBytes;
+
+    /** The version of the latest request if its response sent the client to another leader, or -1. */
+    private short redirectedVersion = -1;
+
+    private boolean retryAfterRedirect;
     private long responseMs = -1;
     private long minRoundTripMs = Long.MAX_VALUE;
 
@@ -52,12 +59,14 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
         Runnable enqueueTask = this::enqueueResponse;
         session = new FetchSession(context, this);
         longPoll = new LongPoll(context, enqueueTask);
-        selector = new RecordSelector(context.budget().diskReads(), enqueueTask);
+        selector = new RecordSelector(context.budget().diskReads(), handler.getReplayThrottle(), enqueueTask);
         wakeUpTask = longPoll::endWait;
     }
 
     void startRequest(Exchange newExchange, FetchRequestReader request) {
         exchange = newExchange;
+        retryAfterRedirect = redirectedVersion == newExchange.getVersion() && request.getSessionEpoch() <= 0;
+        redirectedVersion = -1;
         maxWaitMs = request.getMaxWaitMs();
         minBytes = request.getMinBytes();
         maxBytes = Math.clamp(request.getMaxBytes(), 1, context.settings().maxFetchBytes());
@@ -92,6 +101,39 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
     }
 
     @Override
+    public boolean isRetryAfterRedirect() {
+        return retryAfterRedirect;
+    }
+
+    @Override
+    public void handleRedirect(short version) {
+        redirectedVersion = version;
+    }
+
+    @Override
+    public int prefetchState() {
+        return maxBytes + longPoll.prefetchState() + selector.prefetchState() + session.prefetchState();
+    }
+
+    @Override
+    public void handleExpiredPosition(FetchCursor cursor, long recordCount) {
+        Topic topic = cursor.getTopicKey().findTopic(context.getImage());
+        if (topic != null && !topic.isInternal() && exchange != null) {
+            String client = exchange.describeClient();
+            context.refusals()
+                    .recordRefusal(
+                            RefusalLog.Kind.EXPIRED_POSITION,
+                            () -> "recordCount=" + recordCount + " records of " + topic.name() + "-"
+                                    + cursor.getPartitionIndex() + " were deleted before " + client + " read them");
+        }
+    }
+
+    @Override
+    public String getListenerName() {
+        return connection.getListener().name();
+    }
+
+    @Override
     public void handleClose() {
         longPoll.cancelWait();
         selector.releaseDiskReads();
@@ -123,7 +165,7 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
         if (connection.isClosed()) {
             return;
         }
-        long nowMs = context.getLoop().getMonotonicMs();
+        long nowMs = context.getLoop().getEventMs();
         if (responseMs >= 0) {
             minRoundTripMs = Math.min(minRoundTripMs, nowMs - responseMs);
             handler.getCongestionDetector().recordQueueingDelay(nowMs - responseMs - minRoundTripMs);
@@ -149,9 +191,10 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
             return;
         }
         long recordBytes = selector.selectRecords(
-                session.getPendingCursors(), context.budget().limitFetchBytes(maxBytes));
+                session.getPendingCursors(),
+                Objects.requireNonNull(exchange).getSession().limitFetchBytes(maxBytes));
         if (recordBytes != RecordSelector.READING) {
-            responseMs = context.getLoop().getMonotonicMs();
+            responseMs = context.getLoop().getEventMs();
             longPoll.recordResponse(recordBytes);
             handler.sendResponse(takeExchange(), session, recordBytes);
         }

@@ -4,6 +4,7 @@ import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.metadata.SecurityImage;
+import io.epochlog.runtime.Prefetchable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * cursors that it names. An incremental request costs time only for the <em>pending</em> cursors: those that it names,
  * and those whose result may have changed. Confined to the state thread.
  */
-final class FetchSession {
+final class FetchSession implements Prefetchable {
     private static final int NO_SESSION_ID = 0;
 
     /** The heap that a cursor takes, with its index entry and its subscription. */
@@ -51,6 +52,17 @@ final class FetchSession {
     FetchSession(BrokerContext context, FetchCursor.Listener listener) {
         this.context = context;
         this.listener = listener;
+    }
+
+    /** A small session's next request and response concern most of its cursors. */
+    @Override
+    public int prefetchState() {
+        List<FetchCursor> likelyCursors = cursors.size() <= MAX_SCANNED_CURSORS ? cursors : pendingCursors;
+        int sum = pendingCursors.isEmpty() ? 0 : pendingCursors.getFirst().sessionIndex;
+        for (int index = Math.min(likelyCursors.size(), MAX_SCANNED_CURSORS) - 1; index >= 0; index--) {
+            sum += likelyCursors.get(index).prefetchState();
+        }
+        return sum;
     }
 
     int getSessionId() {

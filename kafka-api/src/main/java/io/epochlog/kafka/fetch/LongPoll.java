@@ -4,13 +4,14 @@ import io.epochlog.kafka.common.TimerWheel;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.BatchingDelay;
+import io.epochlog.runtime.Prefetchable;
 import java.util.List;
 
 /**
  * The wait of one connection's Fetch requests, within their maximum wait: first for {@code minBytes}, and then for
  * further records until the first has spent the {@link BatchingDelay} on this broker. Confined to the state thread.
  */
-final class LongPoll {
+final class LongPoll implements Prefetchable {
     /** Expiries are multiples of this, so that idle consumers share their wake-ups. */
     private static final long EXPIRY_STEP_MS = 16;
 
@@ -40,6 +41,11 @@ final class LongPoll {
         Runnable endTask = this::endWait;
         expiryTimer = timers.createTimer(endTask);
         delayTimer = timers.createTimer(endTask);
+    }
+
+    @Override
+    public int prefetchState() {
+        return minBytes + (expiryTimer.isRunning() ? 1 : 0);
     }
 
     /** Can end inside the call. Cursors other than {@code pendingCursors} have no records. */

@@ -69,7 +69,14 @@ public final class OffsetLookupHandler {
                         partition.partitionIndex(),
                         partition.currentLeaderEpoch(),
                         onError,
-                        leader -> findOffset(leader, partition.timestamp(), onError, onFound));
+                        leader -> findOffset(
+                                leader,
+                                partition.timestamp(),
+                                onError,
+                                request.isolationLevel() == 0
+                                        ? onFound
+                                        : found -> limitToStableOffset(
+                                                leader, partition.timestamp(), found, onError, onFound)));
             }
         }
         barrier.completePart();
@@ -167,8 +174,12 @@ public final class OffsetLookupHandler {
         PartitionLog log = leader.getLog();
         if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-            Runnable answer = () -> onFound.accept(new TimestampLookup.Found(
-                    leader.getEarliestOffset(), -1, log.getEpochHistory().findEpochAt(leader.getEarliestOffset())));
+            Runnable answer = () -> log.runWithEpochHistory(
+                    () -> onFound.accept(new TimestampLookup.Found(
+                            leader.getEarliestOffset(),
+                            -1,
+                            log.getEpochHistory().findEpochAt(leader.getEarliestOffset()))),
+                    () -> onError.accept(Errors.OFFSET_NOT_AVAILABLE));
             PartitionState state = context.getImage().findPartition(leader.getPartitionId());
             if (state != null && state.minLogStartOffset() > log.getLogStartOffset()) {
                 // A new leader finishes removing deleted records when it commits its epoch.
@@ -188,6 +199,32 @@ public final class OffsetLookupHandler {
             onFound.accept(createAbsentOffset()); // There is no tiered storage.
         } else {
             onError.accept(Errors.UNSUPPORTED_VERSION);
+        }
+    }
+
+    /** Turns a result into that for {@code read_committed}. */
+    private static void limitToStableOffset(
+            PartitionLeader leader,
+            long timestamp,
+            TimestampLookup.Found found,
+            Consumer<Errors> onError,
+            Consumer<TimestampLookup.Found> onFound) {
+        if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
+            onFound.accept(found);
+        } else if (!leader.getLog().getTransactions().isComplete()) {
+            onError.accept(Errors.OFFSET_NOT_AVAILABLE);
+        } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+            long offset = leader.getLastStableOffset();
+            onFound.accept(
+                    offset == found.offset()
+                            ? found
+                            : new TimestampLookup.Found(
+                                    offset,
+                                    -1,
+                                    leader.getLog().getEpochHistory().findEpochAt(offset)));
+        } else {
+            onFound.accept(found.offset() < leader.getLastStableOffset() ? found : createAbsentOffset());
         }
     }
 

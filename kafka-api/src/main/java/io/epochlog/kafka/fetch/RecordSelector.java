@@ -1,6 +1,7 @@
 package io.epochlog.kafka.fetch;
 
 import io.epochlog.runtime.MemoryAccount;
+import io.epochlog.runtime.Prefetchable;
 import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,17 +11,19 @@ import org.jspecify.annotations.Nullable;
  * Chooses the committed records of one connection's Fetch responses, up to a size but at least one batch. It starts at
  * the first partition that the previous response had no space for, so that none starves. Confined to the state thread.
  */
-final class RecordSelector {
+final class RecordSelector implements Prefetchable {
     /** The result of {@link #selectRecords} when it has started disk reads. */
     static final int READING = -1;
 
     private final MemoryAccount diskReads;
+    private final ReplayThrottle throttle;
     private final Runnable onReadCompletion;
     private @Nullable FetchCursor resumeCursor;
     private @Nullable ColdReader coldReader;
 
-    RecordSelector(MemoryAccount diskReads, Runnable onReadCompletion) {
+    RecordSelector(MemoryAccount diskReads, ReplayThrottle throttle, Runnable onReadCompletion) {
         this.diskReads = diskReads;
+        this.throttle = throttle;
         this.onReadCompletion = onReadCompletion;
     }
 
@@ -42,7 +45,7 @@ final class RecordSelector {
             }
             int freeBytes = (int) Math.max(0, maxBytes - totalBytes);
             int sizeBytes = log.measureCached(
-                    cursor.getOffset(), log.getHighWatermark(), Math.min(cursor.getMaxBytes(), freeBytes));
+                    cursor.getOffset(), cursor.getEndOffset(log), Math.min(cursor.getMaxBytes(), freeBytes));
             if (sizeBytes < 0 && coldReader == null && freeBytes > maxBytes / 2) {
                 startDiskReads(cursors, startIndex, freeBytes);
                 return READING;
@@ -59,6 +62,11 @@ final class RecordSelector {
         return totalBytes;
     }
 
+    @Override
+    public int prefetchState() {
+        return coldReader == null ? 0 : 1;
+    }
+
     void releaseDiskReads() {
         if (coldReader != null) {
             coldReader.closeReader();
@@ -73,11 +81,11 @@ final class RecordSelector {
             FetchCursor cursor = getWrapped(cursors, startIndex + count);
             cursor.clearRecords();
             PartitionLog log = cursor.findReadableLog();
-            if (log != null && log.measureCached(cursor.getOffset(), log.getHighWatermark(), 1) < 0) {
+            if (log != null && log.measureCached(cursor.getOffset(), cursor.getEndOffset(log), 1) < 0) {
                 uncachedCursors.add(cursor);
             }
         }
-        coldReader = new ColdReader(diskReads, uncachedCursors, freeBytes, onReadCompletion);
+        coldReader = new ColdReader(diskReads, throttle, uncachedCursors, freeBytes, onReadCompletion);
         coldReader.startReads();
     }
 

@@ -132,12 +132,11 @@ final class EncodedTopicMetadata {
         } else {
             prefix.putInt(partitionCount);
         }
-        ByteBuffer suffix = empty.slice(empty.remaining() - suffixLength, suffixLength);
         int sizeBytes = prefix.position() + suffixLength;
         for (Block block : blocks) {
             sizeBytes += block.bytes().length;
         }
-        return new EncodedTopic(prefix.flip(), blocks, suffix, sizeBytes).setName(topic.name());
+        return new EncodedTopic(prefix.flip(), blocks, sizeBytes).setName(topic.name());
     }
 
     /** R4: lists only the live members of the recorded ISR. */
@@ -167,19 +166,17 @@ final class EncodedTopicMetadata {
     private static final class EncodedTopic extends MetadataResponseTopic {
         private final ByteBuffer prefix;
         private final Block[] blocks;
-        private final ByteBuffer suffix;
         private final int sizeBytes;
 
-        EncodedTopic(ByteBuffer prefix, Block[] blocks, ByteBuffer suffix, int sizeBytes) {
+        EncodedTopic(ByteBuffer prefix, Block[] blocks, int sizeBytes) {
             this.prefix = prefix;
             this.blocks = blocks;
-            this.suffix = suffix;
             this.sizeBytes = sizeBytes;
         }
 
         @Override
         public MetadataResponseTopic duplicate() {
-            return new EncodedTopic(prefix, blocks, suffix, sizeBytes).setName(name());
+            return new EncodedTopic(prefix, blocks, sizeBytes).setName(name());
         }
 
         @Override
@@ -193,7 +190,12 @@ final class EncodedTopicMetadata {
             for (Block block : blocks) {
                 target.writeByteArray(block.bytes());
             }
-            target.writeByteBuffer(suffix.duplicate());
+            if (version >= FIRST_VERSION_WITH_OPERATIONS) {
+                target.writeInt(topicAuthorizedOperations());
+            }
+            if (version >= FIRST_FLEXIBLE_VERSION) {
+                target.writeUnsignedVarint(0); // The number of tagged fields.
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
+import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ResponseFrame;
@@ -31,7 +32,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Metadata and DescribeCluster. Topics are never created automatically, and one is reported as unknown only from an image
+ * Metadata and DescribeCluster. A topic is reported as unknown only from an image
  * that the controller confirmed after the request arrived. Confined to the state thread.
  */
 public final class MetadataHandler {
@@ -42,6 +43,7 @@ public final class MetadataHandler {
     private final BrokerContext context;
     private final TopicMetadataCache cache = new TopicMetadataCache();
     private final MetadataThrottle throttle;
+    private final RecentFailures recentFailures;
     private final Metrics.Counter responseCounter;
     private final Metrics.Counter byteCounter;
     private final Metrics.Counter refusalCounter;
@@ -55,6 +57,8 @@ public final class MetadataHandler {
         refusalCounter = metrics.createCounter(
                 "kafka_metadata_refusals_total", "Connections closed because of a backlog of Metadata requests.");
         context.controller().addMetadataListener(cache::handleMetadataUpdate);
+        recentFailures = new RecentFailures(context.getLoop());
+        context.controller().addMetadataListener(recentFailures::handleMetadataUpdate);
     }
 
     /**
@@ -70,14 +74,21 @@ public final class MetadataHandler {
                 || (exchange.getVersion() == 0 && request.topics().isEmpty());
         Consumer<Boolean> responder = imageCurrent -> {
             ThrottledRequest throttled =
-                    new ThrottledRequest(exchange, allTopics ? null : request.topics(), imageCurrent);
+                    new ThrottledRequest(exchange, request, allTopics ? null : request.topics(), imageCurrent);
             throttle.submitRequest(throttled, throttled.estimateResponseBytes());
         };
         MetadataImage image = context.getImage();
         if (allTopics
                 || request.topics().stream()
                         .anyMatch(topic -> KafkaIds.findTopic(image, topic.name(), topic.topicId()) == null)) {
-            context.refresher().refreshImage(responder);
+            context.refresher().refreshImage(imageCurrent -> {
+                if (imageCurrent) {
+                    new AutomaticTopicCreator(context)
+                            .createMissingTopics(exchange, request, () -> responder.accept(true));
+                } else {
+                    responder.accept(false);
+                }
+            });
         } else {
             responder.accept(false);
         }
@@ -89,13 +100,22 @@ public final class MetadataHandler {
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image));
         if (request.endpointType() != EndpointType.BROKER.id()) {
-            exchange.sendResponse(response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+            Errors error = request.endpointType() == EndpointType.CONTROLLER.id()
+                    ? Errors.MISMATCHED_ENDPOINT_TYPE
+                    : Errors.UNSUPPORTED_ENDPOINT_TYPE;
+            exchange.sendResponse(new DescribeClusterResponseData()
+                    .setErrorCode(error.code())
                     .setErrorMessage("only brokers speak the Kafka protocol; use bootstrap.servers"));
             return;
         }
+        if (request.includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(
+                    new AuthorizedOperations(context, exchange.getSession()).computeClusterBits());
+        }
         for (BrokerState broker : image.getBrokers()) {
-            if (broker.live() || request.includeFencedBrokers()) {
-                Endpoint endpoint = broker.profile().kafkaEndpoint();
+            Endpoint endpoint = broker.profile()
+                    .findKafkaEndpoint(exchange.getSession().getListener().name());
+            if (endpoint != null && (broker.live() || request.includeFencedBrokers())) {
                 response.brokers()
                         .add(new DescribeClusterBroker()
                                 .setBrokerId(broker.identity().brokerId())
@@ -112,14 +132,19 @@ public final class MetadataHandler {
      * Lists the live brokers, or all of them while none is live, as after a pause of the whole cluster. librdkafka forgets
      * every broker that a response omits, and would have none left to ask.
      */
-    private MetadataResponseData describeBrokers(MetadataImage image) {
+    private MetadataResponseData describeBrokers(
+            MetadataImage image, String listenerName, boolean listsRecentFailures) {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image));
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
         for (BrokerState broker : image.getBrokers()) {
-            if (broker.live() || noneLive) {
-                Endpoint endpoint = broker.profile().kafkaEndpoint();
+            Endpoint endpoint = broker.profile().findKafkaEndpoint(listenerName);
+            boolean isListed = broker.live()
+                    || noneLive
+                    || (listsRecentFailures
+                            && recentFailures.containsBroker(broker.identity().brokerId()));
+            if (endpoint != null && isListed) {
                 response.brokers()
                         .add(new MetadataResponseBroker()
                                 .setNodeId(broker.identity().brokerId())
@@ -141,9 +166,9 @@ public final class MetadataHandler {
         } else {
             error = imageCurrent ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE;
         }
-        String name = requested.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES ? "" : requested.name();
+        String name = requested.topicId().equals(Uuid.ZERO_UUID) ? requested.name() : null;
         return new MetadataResponseTopic()
-                .setName(name)
+                .setName(name == null && version < FIRST_VERSION_WITH_NULL_NAMES ? "" : name)
                 .setTopicId(requested.topicId())
                 .setErrorCode(error.code());
     }
@@ -163,14 +188,19 @@ public final class MetadataHandler {
 
     private final class ThrottledRequest implements MetadataThrottle.Request {
         private final Exchange exchange;
+        private final MetadataRequestData request;
         /** Null for all topics. */
         private final @Nullable List<MetadataRequestTopic> requestedTopics;
 
         private final boolean imageCurrent;
 
         ThrottledRequest(
-                Exchange exchange, @Nullable List<MetadataRequestTopic> requestedTopics, boolean imageCurrent) {
+                Exchange exchange,
+                MetadataRequestData request,
+                @Nullable List<MetadataRequestTopic> requestedTopics,
+                boolean imageCurrent) {
             this.exchange = exchange;
+            this.request = request;
             this.requestedTopics = requestedTopics;
             this.imageCurrent = imageCurrent;
         }
@@ -219,7 +249,10 @@ public final class MetadataHandler {
 
         private void sendTopics() {
             MetadataImage image = context.getImage();
-            MetadataResponseData response = describeBrokers(image);
+            MetadataResponseData response = describeBrokers(
+                    image,
+                    exchange.getSession().getListener().name(),
+                    exchange.getSession().isLibrdkafka());
             MetadataFormat format = MetadataFormat.selectFormat(exchange);
             if (requestedTopics == null) {
                 image.getTopics().forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, format)));
@@ -235,6 +268,17 @@ public final class MetadataHandler {
                         response.topics().add(cache.getResponseTopic(image, topic, format));
                     }
                 }
+            }
+            if (request.includeClusterAuthorizedOperations()) {
+                response.setClusterAuthorizedOperations(
+                        new AuthorizedOperations(context, exchange.getSession()).computeClusterBits());
+            }
+            if (request.includeTopicAuthorizedOperations()) {
+                AuthorizedOperations operations = new AuthorizedOperations(context, exchange.getSession());
+                response.topics().stream()
+                        .filter(topic -> topic.name() != null)
+                        .forEach(
+                                topic -> topic.setTopicAuthorizedOperations(operations.computeTopicBits(topic.name())));
             }
             exchange.sendResponse(response);
         }

@@ -6,6 +6,8 @@ import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A request of the {@link OperatorProtocol}. Any of them can be answered with {@link OperatorResponse.Failure}. */
 public sealed interface OperatorRequest {
@@ -24,7 +26,7 @@ public sealed interface OperatorRequest {
     /**
      * Checksums whole committed batches of the receiving broker's replica, from the one that contains {@code startOffset}
      * to the one that reaches {@code endOffset} or {@code maxBytes}. Identical replicas give identical answers: {@code
-     * Checksum}, or {@code RangeUnavailable}.
+     * Checksum}, or {@code RangeUnavailable}. A compacted range is answered with {@code RecordChecksum} or {@code Compacting}.
      */
     @WireTag(4)
     record ChecksumRange(PartitionId partitionId, long startOffset, long endOffset, int maxBytes)
@@ -41,14 +43,6 @@ public sealed interface OperatorRequest {
     /** R9; a {@code brokerId} of -1 selects the live replica with the highest position. Answered with {@code Success}. */
     @WireTag(6)
     record ForceElection(PartitionId partitionId, int brokerId) implements OperatorRequest {}
-
-    /** Answered with {@code TopicGaps}. {@code TopicState} omits the gaps, so that 0.1.0's command line can read it. */
-    @WireTag(120)
-    record DescribeGaps(String topicName) implements OperatorRequest {}
-
-    /** Answered with {@code SlowBrokers}. {@code Cluster} omits the marks, so that 0.1.0's command line can read it. */
-    @WireTag(170)
-    record ListSlowBrokers() implements OperatorRequest {}
 
     /** Answered with the receiving broker's {@code QuarantineFiles}. */
     @WireTag(121)
@@ -81,4 +75,22 @@ public sealed interface OperatorRequest {
     /** Answered with {@code WritablePartitions}, from the receiving broker's own state. */
     @WireTag(52)
     record ListWritablePartitions() implements OperatorRequest {}
+
+    /** Asks what a change of a topic's settings, or with null of the defaults, would delete. Answered with {@code Deletions}. */
+    @WireTag(440)
+    record PreviewSettings(@Nullable String topicName, Map<String, String> settings, List<String> resetKeys)
+            implements OperatorRequest {}
+
+    /** R11. Answered with {@code Success}. */
+    @WireTag(441)
+    record SetProtection(UUID topicId, String groupId, boolean enabled) implements OperatorRequest {}
+
+    /** R11: raises a protected group's released offsets where it has committed that far. Answered with {@code ReleasedOffsets}. */
+    @WireTag(442)
+    record ReleaseOffsets(UUID topicId, String groupId, Map<Integer, Long> offsetsByPartition)
+            implements OperatorRequest {}
+
+    /** Asks for the receiver's {@link OperatorResponse.Usage}. */
+    @WireTag(460)
+    record DescribeUsage() implements OperatorRequest {}
 }

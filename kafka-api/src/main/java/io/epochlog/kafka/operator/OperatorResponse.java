@@ -1,11 +1,12 @@
 package io.epochlog.kafka.operator;
 
 import io.epochlog.metadata.BrokerState;
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.storage.QuarantineDirectory;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +14,10 @@ import java.util.Map;
 public sealed interface OperatorResponse {
     @WireTag(1)
     record Success() implements OperatorResponse {}
+
+    /** Another response, encoded in {@code version}. {@link OperatorProtocol#decodeResponse} unwraps it. */
+    @WireTag(300)
+    record Versioned(int version, ByteBuffer body) implements OperatorResponse {}
 
     /** {@code message} names the cause, for the user. */
     @WireTag(2)
@@ -25,13 +30,6 @@ public sealed interface OperatorResponse {
 
     @WireTag(4)
     record TopicState(Topic topic) implements OperatorResponse {}
-
-    /** Omits the partitions that have no gap. */
-    @WireTag(120)
-    record TopicGaps(Map<Integer, OffsetGaps> gapsByPartition) implements OperatorResponse {}
-
-    @WireTag(170)
-    record SlowBrokers(List<Integer> brokerIds) implements OperatorResponse {}
 
     @WireTag(121)
     record QuarantineFiles(List<String> fileNames) implements OperatorResponse {}
@@ -49,12 +47,30 @@ public sealed interface OperatorResponse {
     /** {@code failedIds} are those of {@code controllerIds} that the active controller does not count in its quorum. */
     @WireTag(40)
     record Controllers(
-            int activeId, List<Integer> controllerIds, List<Integer> failedIds, List<Integer> diskFullBrokerIds)
+            int activeId,
+            List<Integer> controllerIds,
+            List<Integer> failedIds,
+            List<Integer> diskFullBrokerIds,
+            @Since(2) boolean balancingLoad)
             implements OperatorResponse {}
 
     /** The checksum of the batches up to {@code endOffset}, headers included. */
     @WireTag(6)
     record Checksum(long endOffset, long sizeBytes, long checksum) implements OperatorResponse {}
+
+    /**
+     * T22: the checksum of the records up to {@code endOffset}, for a range that starts below the replica's compaction {@code point} and
+     * ends at most there. It is comparable only with one for the same {@code point} and {@code horizon}.
+     */
+    @WireTag(403)
+    @Since(2)
+    record RecordChecksum(long point, long horizon, long endOffset, long recordCount, long sizeBytes, long checksum)
+            implements OperatorResponse {}
+
+    /** The range starts below {@code point}, up to which the replica has yet to complete a compaction pass. */
+    @WireTag(404)
+    @Since(2)
+    record Compacting(long point) implements OperatorResponse {}
 
     /** The range is not, or no longer, readable between the replica's log start and its high watermark. */
     @WireTag(7)
@@ -63,4 +79,16 @@ public sealed interface OperatorResponse {
     /** The partitions that the broker leads, and in which it can commit a record without a controller. */
     @WireTag(50)
     record WritablePartitions(List<PartitionId> partitionIds) implements OperatorResponse {}
+
+    /** By topic name, how many records of the partitions that the broker leads would expire, or become subject to compaction. */
+    @WireTag(440)
+    record Deletions(Map<String, Long> recordCounts) implements OperatorResponse {}
+
+    @WireTag(442)
+    record ReleasedOffsets(Map<PartitionId, Long> offsets) implements OperatorResponse {}
+
+    /** A broker's load since the previous report, with amounts per second. {@code produceP99Ms} is -1 without Produce requests. */
+    @WireTag(460)
+    record Usage(long usableDiskBytes, long produceP99Ms, List<ClientUsage> busiestClients)
+            implements OperatorResponse {}
 }

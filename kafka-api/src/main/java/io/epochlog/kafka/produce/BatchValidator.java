@@ -3,6 +3,7 @@ package io.epochlog.kafka.produce;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;
@@ -71,9 +72,12 @@ final class BatchValidator {
     }
 
     private static void checkHeader(ByteBuffer batch, int recordCount) throws InvalidBatchException {
-        int flags = batch.getShort(batch.position() + ATTRIBUTES_POSITION) & 0xFFFF & ~COMPRESSION_MASK;
-        if ((flags & TRANSACTIONAL_FLAG) != 0) {
-            throw new InvalidBatchException("transactional batches are not supported; remove transactional.id");
+        int flags = batch.getShort(batch.position() + ATTRIBUTES_POSITION)
+                & 0xFFFF
+                & ~(COMPRESSION_MASK | TRANSACTIONAL_FLAG);
+        if (TransactionBatches.isTransactional(batch, batch.position())
+                && BatchHeader.getProducerId(batch, batch.position()) == BatchHeader.NO_PRODUCER_ID) {
+            throw new InvalidBatchException("a transactional batch needs a producerId");
         }
         if (flags != 0) {
             throw new InvalidBatchException(

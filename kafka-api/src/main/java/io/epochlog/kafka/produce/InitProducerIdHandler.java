@@ -5,7 +5,6 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayDeque;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -30,12 +29,18 @@ public final class InitProducerIdHandler {
         context.getLoop().repeatEveryMs(RETRY_DELAY_MS, this::allocateIfLow);
     }
 
-    public void handleRequest(Exchange exchange, InitProducerIdRequestData request) {
-        if (request.transactionalId() != null) {
-            context.refusals().recordTransactionAttempt(exchange);
-            sendError(exchange, Errors.UNSUPPORTED_VERSION);
-            return;
-        }
+    /** Returns an unused ID that has {@code remainder} modulo {@code modulus}, or -1 until the next block has arrived. */
+    public long takeProducerId(int modulus, int remainder) {
+        long usedCount = Math.floorMod(remainder - nextProducerId, modulus) + 1L;
+        long producerId = usedCount <= remainingIdCount ? nextProducerId + usedCount - 1 : -1;
+        nextProducerId += usedCount;
+        remainingIdCount = Math.max(0, remainingIdCount - usedCount);
+        allocateIfLow();
+        return producerId;
+    }
+
+    /** Answers a request without a transactional ID. */
+    public void handleRequest(Exchange exchange) {
         waitingExchanges.addLast(exchange);
         assignProducerIds();
     }

@@ -38,10 +38,26 @@ public final class ProduceErrors {
             // retry", and does not trigger a metadata refresh.
             case SEQUENCE_GAP ->
                 new ApiError(Errors.NOT_ENOUGH_REPLICAS, "an earlier batch of this producer must be retried first");
-            case STALE_PRODUCER_EPOCH ->
-                new ApiError(Errors.INVALID_PRODUCER_EPOCH, "the partition holds a later epoch of this producer");
+            case STALE_PRODUCER_EPOCH -> new ApiError(Errors.INVALID_PRODUCER_EPOCH, "the producer has a later epoch");
+            case NO_TRANSACTION ->
+                new ApiError(
+                        Errors.INVALID_TXN_STATE,
+                        "the producer has no ongoing transaction that includes the partition");
+            case UNKNOWN_PRODUCER ->
+                new ApiError(
+                        Errors.INVALID_PRODUCER_ID_MAPPING,
+                        "the transactional ID is unknown, or has another producer ID");
             case TOO_LARGE -> new ApiError(Errors.MESSAGE_TOO_LARGE, "the batch exceeds max.message.bytes");
             case UNSPLITTABLE -> new ApiError(Errors.RECORD_LIST_TOO_LARGE, "the batch exceeds max.message.bytes");
+            case TIMESTAMP_BEHIND ->
+                new ApiError(
+                        Errors.INVALID_TIMESTAMP,
+                        "a record's timestamp is behind the brokers' time by more than message.timestamp.before.max.ms");
+            case RECORD_TOO_LARGE ->
+                new ApiError(Errors.INVALID_RECORD, "a record exceeds max.decompressed.message.bytes");
+            case MISSING_KEY ->
+                new ApiError(
+                        Errors.INVALID_RECORD, "a topic with cleanup.policy=compact takes no record without a key");
             case TIMESTAMP_AHEAD -> new ApiError(Errors.INVALID_TIMESTAMP, "a record's timestamp is too far ahead");
             // OUT_OF_ORDER_SEQUENCE_NUMBER would stop a librdkafka producer for good.
             case CONFLICT ->

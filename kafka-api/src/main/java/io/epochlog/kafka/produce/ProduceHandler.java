@@ -8,8 +8,8 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.InPlaceHandler;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Produce: validates batches on the thread that read them, and hands them to a pooled {@link ProduceOperation}. */
 public final class ProduceHandler implements InPlaceHandler {
-    private static final ApiError TRANSACTIONS_UNSUPPORTED =
-            new ApiError(Errors.INVALID_RECORD, "transactions are not supported; remove transactional.id");
-    private static final int MAX_IDLE_OPERATIONS = 2048;
+    private static final ApiError MISSING_TRANSACTIONAL_ID = new ApiError(
+            Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+            "a transactional batch needs a request with a transactional ID");
 
     private final BrokerContext context;
     private final TopicCache topics;
@@ -31,7 +31,6 @@ public final class ProduceHandler implements InPlaceHandler {
     private final ProduceRequestReader stateReader = new ProduceRequestReader();
     private final BatchValidator stateValidator;
     private final ProduceResponseWriter writer = new ProduceResponseWriter();
-    private final ArrayDeque<ProduceOperation> idleOperations = new ArrayDeque<>();
 
     /** Grows to one validator per network thread. */
     private final Queue<BatchValidator> idleValidators = new ConcurrentLinkedQueue<>();
@@ -79,16 +78,12 @@ public final class ProduceHandler implements InPlaceHandler {
     }
 
     private void startOperation(Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex) {
-        ProduceOperation operation = idleOperations.isEmpty()
-                ? new ProduceOperation(context, topics, writer, this::recycleOperation)
-                : idleOperations.removeLast();
-        batchCounter.add(operation.appendBatches(exchange, stateReader, errorsByBatchIndex));
-    }
-
-    private void recycleOperation(ProduceOperation operation) {
-        if (idleOperations.size() < MAX_IDLE_OPERATIONS) {
-            idleOperations.addLast(operation);
+        ProduceOperation operation = (ProduceOperation) exchange.getReusableFrame();
+        if (operation == null) {
+            operation = new ProduceOperation(context, topics, writer, exchange);
+            exchange.setReusableFrame(operation);
         }
+        batchCounter.add(operation.appendBatches(stateReader, errorsByBatchIndex));
     }
 
     /** Returns the errors by the batch's index within the request. */
@@ -98,7 +93,7 @@ public final class ProduceHandler implements InPlaceHandler {
         validator.beginRequest();
         for (int batchIndex = 0; reader.readNextTopic(); ) {
             for (; reader.readNextPartition(); batchIndex++) {
-                ApiError error = requestError != null ? requestError : findBatchError(validator, reader.selectBatch());
+                ApiError error = requestError != null ? requestError : findBatchError(validator, reader);
                 if (error != null) {
                     errors = errors == null ? new HashMap<>() : errors;
                     errors.put(batchIndex, error);
@@ -112,13 +107,16 @@ public final class ProduceHandler implements InPlaceHandler {
         if (request.getAcks() < -1 || request.getAcks() > 1) {
             return new ApiError(Errors.INVALID_REQUIRED_ACKS, "acks=" + request.getAcks() + " must be -1, 0 or 1");
         }
-        return request.isTransactional() ? TRANSACTIONS_UNSUPPORTED : null;
+        return null;
     }
 
-    private static @Nullable ApiError findBatchError(BatchValidator validator, ByteBuffer batch) {
+    private static @Nullable ApiError findBatchError(BatchValidator validator, ProduceRequestReader request) {
+        ByteBuffer batch = request.selectBatch();
         try {
             validator.validateBatch(batch);
-            return null;
+            return TransactionBatches.isTransactional(batch, batch.position()) && !request.isTransactional()
+                    ? MISSING_TRANSACTIONAL_ID
+                    : null;
         } catch (InvalidBatchException e) {
             return e.toApiError();
         }

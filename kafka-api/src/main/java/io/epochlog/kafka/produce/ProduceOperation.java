@@ -15,104 +15,127 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendCallback;
 import io.epochlog.replication.AppendResult;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.transaction.TransactionalBatch;
+import io.epochlog.runtime.StageSampler;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One Produce request, which is answered once every batch is committed or has failed (R5), whatever its {@code acks}. It
- * keeps no reference to the request's bytes, and is reused once its response is written. Confined to the state thread.
+ * keeps no reference to the request's bytes, and is reused with its exchange. Confined to the state thread.
  */
 final class ProduceOperation implements ResponseFrame {
     /** An operation with more batches is not reused, which bounds the memory of the pool. */
-    private static final int MAX_REUSED_BATCHES = 64;
+    private static final int MAX_REUSED_BATCHES = 32;
+
+    /** KIP-890: from this version on, a batch adds its partition to the transaction. */
+    private static final short FIRST_VERSION_ADDING_PARTITIONS = 12;
 
     private final BrokerContext context;
     private final TopicCache topics;
     private final ProduceResponseWriter writer;
-    private final Consumer<ProduceOperation> recycler;
+    private final Exchange exchange;
+    private final StageSampler appendSampler;
 
-    /** {@code results} is the prefix of {@code appends} that the current request uses. */
+    /** The current request uses the first {@code batchCount}. */
     private final List<BatchAppend> appends = new ArrayList<>(2);
 
-    private final List<ProduceResult> results = new ArrayList<>(2);
-    private @Nullable Exchange currentExchange;
+    private int batchCount;
 
     /** The batches without a result, plus one while the request is being read. */
     private int openPartCount;
 
+    private @Nullable String transactionalId;
     private boolean responseExpected;
     private boolean failed;
+    private boolean sampled;
+    private long sampledResultNanos;
 
-    ProduceOperation(
-            BrokerContext context,
-            TopicCache topics,
-            ProduceResponseWriter writer,
-            Consumer<ProduceOperation> recycler) {
+    ProduceOperation(BrokerContext context, TopicCache topics, ProduceResponseWriter writer, Exchange exchange) {
         this.context = context;
         this.topics = topics;
         this.writer = writer;
-        this.recycler = recycler;
+        this.exchange = exchange;
+        appendSampler = context.latencies().getAppendSampler();
     }
 
     /** Passes each batch without a validation error to its leader. Returns the number of batches. */
-    int appendBatches(Exchange exchange, ProduceRequestReader request, Map<Integer, ApiError> errorsByBatchIndex) {
-        currentExchange = exchange;
+    int appendBatches(ProduceRequestReader request, Map<Integer, ApiError> errorsByBatchIndex) {
+        sampled = appendSampler.selectEvent();
+        long startNanos = sampled ? context.getLoop().getMonotonicNanos() : 0;
+        batchCount = 0;
         responseExpected = request.getAcks() != 0;
-        failed = false;
+        transactionalId = request.isTransactional() ? request.getTransactionalId() : null;
         openPartCount = 1;
         exchange.getSession().addProduceBytes(exchange.getSizeBytes());
         while (request.readNextTopic()) {
             TopicCache.Entry entry = topics.findEntry(request);
             TopicKey topicKey = entry == null ? request.getTopicKey() : entry.key();
             while (request.readNextPartition()) {
-                ApiError validationError = errorsByBatchIndex.isEmpty() ? null : errorsByBatchIndex.get(results.size());
-                if (appends.size() == results.size()) {
+                ApiError validationError = errorsByBatchIndex.isEmpty() ? null : errorsByBatchIndex.get(batchCount);
+                if (appends.size() == batchCount) {
                     appends.add(new BatchAppend());
                 }
-                BatchAppend append = appends.get(results.size());
-                results.add(append);
+                BatchAppend append = appends.get(batchCount++);
                 append.resetResult(topicKey, request.getPartitionIndex());
                 append.submitBatch(entry, request.selectBatch(), validationError);
             }
         }
-        int batchCount = results.size();
+
+        if (sampled) {
+            appendSampler.recordNanos(context.getLoop().getMonotonicNanos() - startNanos);
+        }
         completePart();
         return batchCount;
     }
 
     @Override
     public int getMaxSizeBytes() {
-        return writer.computeMaxSizeBytes(results);
+        return writer.computeMaxSizeBytes(appends, batchCount);
     }
 
     @Override
     public void writeTo(ByteBuffer target) {
-        writer.writeResponse(
-                target, getExchange().getCorrelationId(), getExchange().getVersion(), results);
-        recycleOperation();
+        if (sampled) {
+            context.latencies()
+                    .getRespondStage()
+                    .recordNanos(context.getLoop().getMonotonicNanos() - sampledResultNanos);
+        }
+        writer.writeResponse(target, exchange.getCorrelationId(), exchange.getVersion(), appends, batchCount);
     }
 
-    private Exchange getExchange() {
-        return Objects.requireNonNull(currentExchange);
+    @Override
+    public int prefetchState() {
+        int sum = 0;
+        for (int index = 0; index < batchCount; index++) {
+            sum += appends.get(index).sizeBytes;
+        }
+        return sum;
     }
 
     private void completePart() {
         if (--openPartCount > 0) {
             return;
         }
-        Exchange exchange = getExchange();
+        if (failed || batchCount > MAX_REUSED_BATCHES) {
+            // A failed operation is not reused, so the error fields of a result never need a reset.
+            exchange.setReusableFrame(null);
+        }
         exchange.getSession().addProduceBytes(-exchange.getSizeBytes());
         if (responseExpected) {
             if (!failed) {
                 exchange.allowDelay();
+            }
+            if (sampled) {
+                sampledResultNanos = context.getLoop().getMonotonicNanos();
             }
             exchange.sendFrame(this);
             return;
@@ -122,16 +145,6 @@ final class ProduceOperation implements ResponseFrame {
             exchange.getSession().closeConnection();
         }
         exchange.completeWithoutResponse();
-        recycleOperation();
-    }
-
-    /** A failed operation is not reused, so the error fields of a result never need a reset. */
-    private void recycleOperation() {
-        currentExchange = null;
-        results.clear();
-        if (appends.size() <= MAX_REUSED_BATCHES && !failed) {
-            recycler.accept(this);
-        }
     }
 
     /** One batch of the request, with the header fields that a log line about it needs. */
@@ -148,6 +161,7 @@ final class ProduceOperation implements ResponseFrame {
             partitionIndex = index;
             // Some clients read an error with offset 0 as a success.
             baseOffset = -1;
+            logAppendTimeMs = -1;
             logStartOffset = -1;
         }
 
@@ -159,7 +173,7 @@ final class ProduceOperation implements ResponseFrame {
                 refuseBatch(refusal);
                 if (refusal.error().exception() instanceof RetriableException) {
                     // The leader has not seen this batch, and must not skip it when its successors are repeated.
-                    getExchange().getSession().renewConnectionId();
+                    exchange.getSession().renewConnectionId();
                 }
             } else if (entry == null) {
                 boolean deleted = context.getImage().isTopicDeleted(topicKey.getId());
@@ -185,7 +199,20 @@ final class ProduceOperation implements ResponseFrame {
             producerId = BatchHeader.getProducerId(batch, batch.position());
             firstSequence = BatchHeader.getFirstSequence(batch, batch.position());
             openPartCount++;
-            servingLeader.appendInPlace(batch, getExchange().getSession().getConnectionId(), this);
+            long connectionId = exchange.getSession().getConnectionId();
+            if (transactionalId != null && TransactionBatches.isTransactional(batch, batch.position())) {
+                context.participants()
+                        .submitBatch(
+                                servingLeader,
+                                new TransactionalBatch(
+                                        ByteBuffer.allocate(sizeBytes).put(0, batch, batch.position(), sizeBytes),
+                                        transactionalId,
+                                        exchange.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS,
+                                        connectionId,
+                                        this));
+            } else {
+                servingLeader.appendInPlace(batch, connectionId, this);
+            }
         }
 
         @Override
@@ -195,6 +222,7 @@ final class ProduceOperation implements ResponseFrame {
             }
             if (status == AppendResult.Status.COMMITTED) {
                 baseOffset = resultOffset;
+                logAppendTimeMs = Objects.requireNonNull(leader).findLogAppendTimeMs(resultOffset);
                 logStartOffset = Objects.requireNonNull(leader).getLog().getLogStartOffset();
             } else {
                 handleFailure(status, Objects.requireNonNull(topic));
@@ -213,8 +241,7 @@ final class ProduceOperation implements ResponseFrame {
                 refuseBatch(new ApiError(error.error(), limitViolation));
             } else {
                 setError(error);
-                errorCode =
-                        LegacyErrors.adaptProduceCode(errorCode, getExchange().getVersion());
+                errorCode = LegacyErrors.adaptProduceCode(errorCode, exchange.getVersion());
             }
             if (status == AppendResult.Status.NOT_LEADER) {
                 addLeaderHint(appendedTopic);
@@ -235,7 +262,7 @@ final class ProduceOperation implements ResponseFrame {
                                     ? RefusalLog.Kind.MISSING_IDEMPOTENCE
                                     : RefusalLog.Kind.INVALID_BATCH,
                             () -> "refused a batch for partition=" + partitionIndex + " from "
-                                    + getExchange().describeClient() + ": " + refusal.message());
+                                    + exchange.describeClient() + ": " + refusal.message());
         }
 
         private void logSequenceReuse(String topicName) {
@@ -247,11 +274,13 @@ final class ProduceOperation implements ResponseFrame {
                                     + " for other records, and equal ones would be lost"
                                     + " as a retry; producerId=" + producerId + " topic=" + topicName
                                     + " partition=" + partitionIndex + " "
-                                    + getExchange().describeClient());
+                                    + exchange.describeClient());
         }
 
         private void addLeaderHint(Topic hintedTopic) {
-            currentLeader = CurrentLeader.convertHint(context.leaders().findHint(hintedTopic, partitionIndex));
+            currentLeader = CurrentLeader.convertHint(
+                    context.leaders().findHint(hintedTopic, partitionIndex),
+                    exchange.getSession().getListener().name());
         }
     }
 }

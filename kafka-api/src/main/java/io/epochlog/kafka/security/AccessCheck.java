@@ -73,6 +73,15 @@ final class AccessCheck<R> {
     }
 
     @Nullable
+    ApiError findTransactionError(AclOperation operation, String transactionalId) {
+        return findError(
+                operation,
+                ResourceType.TRANSACTIONAL_ID,
+                transactionalId,
+                Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+    }
+
+    @Nullable
     ApiError findGroupError(AclOperation operation, String groupId) {
         return findError(operation, ResourceType.GROUP, groupId, Errors.GROUP_AUTHORIZATION_FAILED);
     }

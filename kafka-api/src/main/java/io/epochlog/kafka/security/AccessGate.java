@@ -27,6 +27,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,13 +50,26 @@ public final class AccessGate {
 
     /** Returns the topics that the client of {@code session} may describe now. Called on the state thread. */
     public static TopicFilter createTopicFilter(BrokerContext context, Session session) {
+        return Objects.requireNonNullElse(findPermissions(context, session), TopicFilter.ALLOW_ALL);
+    }
+
+    /** Returns whether the client of {@code session} may create a topic with {@code name} now. Called on the state thread. */
+    public static boolean mayCreateTopic(BrokerContext context, Session session, String name) {
+        Permissions permissions = findPermissions(context, session);
+        return permissions == null
+                || permissions.isAllowedOnCluster(AclOperation.CREATE)
+                || permissions.isAllowed(AclOperation.CREATE, ResourceType.TOPIC, name);
+    }
+
+    /** Returns null if the client may do everything. */
+    static @Nullable Permissions findPermissions(BrokerContext context, Session session) {
         SecuritySettings settings = context.settings().security();
         if (!settings.authenticationRequired()) {
-            return TopicFilter.ALLOW_ALL;
+            return null;
         }
         String principal = Objects.requireNonNull(session.getAuthentication().findPrincipal());
         return settings.superUsers().contains(principal)
-                ? TopicFilter.ALLOW_ALL
+                ? null
                 : new Permissions(
                         context.getImage().getSecurity(),
                         principal,

@@ -26,6 +26,7 @@ public final class AccessRules {
         TopicAccessRules.defineRules(this);
         TopicAdminAccessRules.defineRules(this);
         GroupAccessRules.defineRules(this);
+        TransactionAccessRules.defineRules(this);
         // Any authenticated client learns the brokers from Metadata as well.
         defineRule(ApiKeys.DESCRIBE_CLUSTER, (_, _) -> {});
         defineClusterRules(
@@ -35,9 +36,11 @@ public final class AccessRules {
                 ApiKeys.DESCRIBE_ACLS,
                 ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
         defineClusterRules(AclOperation.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_CLIENT_QUOTAS);
+        defineClusterRules(AclOperation.ALTER_CONFIGS, ApiKeys.ALTER_CLIENT_QUOTAS);
         defineClusterRules(
                 AclOperation.ALTER,
                 ApiKeys.ELECT_LEADERS,
+                ApiKeys.WRITE_TXN_MARKERS,
                 ApiKeys.ALTER_REPLICA_LOG_DIRS,
                 ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
                 ApiKeys.CREATE_ACLS,
@@ -56,10 +59,10 @@ public final class AccessRules {
             case OperatorRequest.DescribeCluster _,
                     OperatorRequest.DescribeControllers _,
                     OperatorRequest.DescribeTopic _,
-                    OperatorRequest.DescribeGaps _,
-                    OperatorRequest.ListSlowBrokers _,
                     OperatorRequest.DescribeReplicas _,
                     OperatorRequest.ListWritablePartitions _,
+                    OperatorRequest.PreviewSettings _,
+                    OperatorRequest.DescribeUsage _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;
             default -> AclOperation.ALTER;
         };

@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -37,12 +38,9 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** CreateAcls, DescribeAcls and DeleteAcls. Every change is logged. Confined to the state thread. */
+/** CreateAcls, DescribeAcls and DeleteAcls. Confined to the state thread. */
 public final class AclHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(AclHandler.class);
     private static final int MAX_NAME_LENGTH = 512;
     private static final int MAX_ACLS_PER_CONTROLLER_REQUEST = 1_000;
     /** Filters times stored ACLs that one DeleteAcls request may compare on the state thread. */
@@ -78,8 +76,10 @@ public final class AclHandler {
             }
         }
         CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
-        alterAcls(exchange, acls, true, barrier, (index, error) -> setError(validResults.get(index), error));
-        barrier.completePart();
+        new PendingChange(exchange).runUnlessOutdated(_ -> {
+            alterAcls(acls, true, barrier, (index, error) -> setError(validResults.get(index), error));
+            barrier.completePart();
+        });
     }
 
     public void handleDescribeAcls(Exchange exchange, DescribeAclsRequestData request) {
@@ -108,7 +108,7 @@ public final class AclHandler {
     }
 
     public void handleDeleteAcls(Exchange exchange, DeleteAclsRequestData request) {
-        context.refresher().refreshImage(imageCurrent -> {
+        new PendingChange(exchange).runUnlessOutdated(imageCurrent -> {
             DeleteAclsResponseData response = new DeleteAclsResponseData();
             List<AclBinding> remainingBindings = listBindings();
             boolean tooLarge = (long) request.filters().size() * remainingBindings.size() > MAX_FILTER_COMPARISONS;
@@ -138,7 +138,6 @@ public final class AclHandler {
                     .map(AclHandler::convertBinding)
                     .toList();
             alterAcls(
-                    exchange,
                     acls,
                     false,
                     barrier,
@@ -150,20 +149,11 @@ public final class AclHandler {
 
     /** {@code errorHandler} gets the index of each ACL that was not confirmed. */
     private void alterAcls(
-            Exchange exchange,
-            List<Acl> acls,
-            boolean present,
-            CompletionBarrier barrier,
-            BiConsumer<Integer, ApiError> errorHandler) {
+            List<Acl> acls, boolean present, CompletionBarrier barrier, BiConsumer<Integer, ApiError> errorHandler) {
         for (int index = 0; index < acls.size(); index += MAX_ACLS_PER_CONTROLLER_REQUEST) {
             int startIndex = index;
             int endIndex = Math.min(acls.size(), index + MAX_ACLS_PER_CONTROLLER_REQUEST);
             List<Acl> chunk = List.copyOf(acls.subList(startIndex, endIndex));
-            LOG.info(
-                    "{} {} {}",
-                    exchange.getSession().getAuthentication().findPrincipal(),
-                    present ? "adds" : "removes",
-                    chunk.stream().map(AclHandler::convertAcl).toList());
             barrier.addPart();
             context.sendToController(new ControllerRequest.AlterAcls(chunk, present), 0, reply -> {
                 if (reply instanceof ControllerReply.Failure failure) {
@@ -203,8 +193,11 @@ public final class AclHandler {
         PatternType patternType = PatternType.fromCode(creation.resourcePatternType());
         AclOperation operation = AclOperation.fromCode(creation.operation());
         AclPermissionType permission = AclPermissionType.fromCode(creation.permissionType());
-        if (type != ResourceType.TOPIC && type != ResourceType.GROUP && type != ResourceType.CLUSTER) {
-            return "resourceType=" + type + " is not TOPIC, GROUP or CLUSTER";
+        if (type != ResourceType.TOPIC
+                && type != ResourceType.GROUP
+                && type != ResourceType.CLUSTER
+                && type != ResourceType.TRANSACTIONAL_ID) {
+            return "resourceType=" + type + " is not TOPIC, GROUP, TRANSACTIONAL_ID or CLUSTER";
         }
         if (!patternType.isSpecific()) {
             return "patternType=" + patternType + " is not LITERAL or PREFIXED";

@@ -51,6 +51,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** The access rules of the consumer group APIs. */
 final class GroupAccessRules {
@@ -94,15 +95,19 @@ final class GroupAccessRules {
     /** Other kinds of keys are left to the handler, which refuses them. */
     private static void checkFindCoordinator(
             FindCoordinatorRequestData request, AccessCheck<FindCoordinatorResponseData> check) {
-        if (request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+        boolean transactional = request.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id();
+        if (!transactional && request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
             return;
         }
+        Function<String, @Nullable ApiError> errorFinder = key -> transactional
+                ? check.findTransactionError(AclOperation.DESCRIBE, key)
+                : check.findGroupError(AclOperation.DESCRIBE, key);
         if (check.getVersion() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
-            check.denyRequest(check.findGroupError(AclOperation.DESCRIBE, request.key()));
+            check.denyRequest(errorFinder.apply(request.key()));
         }
         check.removeDenied(
                 request.coordinatorKeys(),
-                groupId -> check.findGroupError(AclOperation.DESCRIBE, groupId),
+                errorFinder,
                 (response, groupId, error) -> response.setCoordinators(appendElement(
                         response.coordinators(),
                         new FindCoordinatorResponseData.Coordinator()

@@ -11,6 +11,7 @@ import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -54,14 +55,14 @@ public final class SaslHandler {
 
     public void handleHandshake(Exchange exchange, SaslHandshakeRequestData request) {
         Authentication authentication = exchange.getSession().getAuthentication();
-        SaslHandshakeResponseData response = new SaslHandshakeResponseData().setMechanisms(settings.saslMechanisms());
+        List<String> mechanisms = exchange.getSession().getListener().saslMechanisms();
+        SaslHandshakeResponseData response = new SaslHandshakeResponseData().setMechanisms(mechanisms);
         if (authentication.findDialog() != null || authentication.findSaslUserName() != null) {
             rejectClient(exchange, "a second SaslHandshake", response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
-        } else if (!settings.saslMechanisms().contains(request.mechanism())) {
+        } else if (!mechanisms.contains(request.mechanism())) {
             rejectClient(
                     exchange,
-                    "mechanism=" + request.mechanism() + " is not in client.sasl.mechanisms="
-                            + settings.saslMechanisms(),
+                    "mechanism=" + request.mechanism() + " is not in client.sasl.mechanisms=" + mechanisms,
                     response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
         } else {
             authentication.beginDialog(new SaslDialog(request.mechanism(), settings), exchange.getVersion() == 0);

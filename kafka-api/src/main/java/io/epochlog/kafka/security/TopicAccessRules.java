@@ -46,6 +46,9 @@ final class TopicAccessRules {
     }
 
     private static void checkProduce(ProduceRequestData request, AccessCheck<ProduceResponseData> check) {
+        if (request.transactionalId() != null) {
+            check.denyRequest(check.findTransactionError(AclOperation.WRITE, request.transactionalId()));
+        }
         check.removeDenied(
                 request.topicData(),
                 topic -> findProduceError(topic, check),
@@ -59,7 +62,7 @@ final class TopicAccessRules {
                                                 .setBaseOffset(-1)
                                                 .setErrorCode(error.getCode()))
                                         .toList())));
-        if (request.acks() == 0 && check.isRequestChanged()) {
+        if (request.acks() == 0 && (check.isRequestChanged() || check.findRequestError() != null)) {
             // Without a response, only a disconnect tells the client.
             throw new InvalidRequestException(
                     "Produce with acks=0: " + Objects.requireNonNullElse(check.findDenial(), "unknown topic ID"));
@@ -78,7 +81,9 @@ final class TopicAccessRules {
 
     private static void checkInitProducerId(
             InitProducerIdRequestData request, AccessCheck<InitProducerIdResponseData> check) {
-        if (request.transactionalId() == null && !check.getPermissions().isAllowedOnAnyTopic(AclOperation.WRITE)) {
+        if (request.transactionalId() != null) {
+            check.denyRequest(check.findTransactionError(AclOperation.WRITE, request.transactionalId()));
+        } else if (!check.getPermissions().isAllowedOnAnyTopic(AclOperation.WRITE)) {
             check.denyRequest(check.findClusterError(AclOperation.IDEMPOTENT_WRITE));
         }
     }

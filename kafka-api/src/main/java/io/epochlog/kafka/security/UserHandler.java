@@ -5,6 +5,7 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.sasl.ScramKeys;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.PendingChange;
 import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.SecurityImage;
@@ -33,15 +34,12 @@ import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData.
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * AlterUserScramCredentials and DescribeUserScramCredentials. The changes of one user are atomic, and logged without the
  * verifiers. Confined to the state thread.
  */
 public final class UserHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(UserHandler.class);
     private static final int MAX_SALT_BYTES = 128;
     /** A user that is created while anybody can connect would survive the switch to authentication. */
     private static final ApiError SECURITY_DISABLED = new ApiError(
@@ -71,7 +69,7 @@ public final class UserHandler {
                 .forEach(deletion -> changes.computeIfAbsent(deletion.name(), _ -> new UserChange())
                         .deletions()
                         .add(deletion));
-        context.refresher().refreshImage(imageCurrent -> {
+        new PendingChange(exchange).runUnlessOutdated(imageCurrent -> {
             AlterUserScramCredentialsResponseData response = new AlterUserScramCredentialsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
             changes.forEach((userName, change) -> {
@@ -86,12 +84,6 @@ public final class UserHandler {
                     return;
                 }
                 ControllerRequest.AlterUser alteration = createAlteration(userName, change);
-                LOG.info(
-                        "{} changes user={}: sets {}, removes {}",
-                        exchange.getSession().getAuthentication().findPrincipal(),
-                        userName,
-                        alteration.verifiers().keySet(),
-                        alteration.removedMechanisms());
                 barrier.addPart();
                 context.sendToController(alteration, 0, reply -> {
                     if (reply instanceof ControllerReply.Failure failure) {

@@ -2,12 +2,13 @@ package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.common.TimerWheel;
 import io.epochlog.runtime.BatchingDelay;
+import io.epochlog.runtime.Prefetchable;
 
 /**
  * Applies the {@link BatchingDelay} to one connection's Produce responses, so that they share a socket write. That pays
  * only if the producer keeps sending meanwhile, so one that waits for its responses is not delayed. Confined to the state thread.
  */
-final class AcknowledgementTimer {
+final class AcknowledgementTimer implements Prefetchable {
     /** How many more delays may pass without a request than with one. */
     private static final int MAX_CREDIT = 4;
 
@@ -27,6 +28,11 @@ final class AcknowledgementTimer {
             updateCredit();
             onExpiry.run();
         });
+    }
+
+    @Override
+    public int prefetchState() {
+        return credit > 0 && timer.isRunning() ? 1 : 0;
     }
 
     /** Notes a request that arrived before an earlier one was answered. */

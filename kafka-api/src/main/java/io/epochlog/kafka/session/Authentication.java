@@ -7,18 +7,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Who a connection's client is. Written on the state thread; the volatile fields are also read on the network thread. */
 public final class Authentication {
+    private static final String ANONYMOUS_PRINCIPAL = Acl.USER_PREFIX + "ANONYMOUS";
+
     private final ClientConnection connection;
+    private final ClientListener listener;
     private volatile UserAccounts.@Nullable Account saslAccount;
     private volatile boolean rawTokenExpected;
     private @Nullable SaslDialog dialog;
     private @Nullable TopicGrants grants;
 
-    Authentication(ClientConnection connection) {
+    Authentication(ClientConnection connection, ClientListener listener) {
+        this.listener = listener;
         this.connection = connection;
+    }
+
+    ClientListener getListener() {
+        return listener;
     }
 
     /** Returns null before authentication. A SASL user takes precedence over a client certificate. */
     public @Nullable String findPrincipal() {
+        if (listener.anonymous()) {
+            return ANONYMOUS_PRINCIPAL;
+        }
         String userName = findSaslUserName();
         String name = userName != null ? userName : connection.getCertificateSubject();
         return name == null ? null : Acl.USER_PREFIX + name;

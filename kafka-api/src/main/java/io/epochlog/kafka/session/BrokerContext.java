@@ -9,6 +9,8 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
@@ -22,6 +24,8 @@ public record BrokerContext(
         LogStore store,
         ImageRefresher refresher,
         LeaderResolver leaders,
+        Participants participants,
+        RetentionChannel retentionChannel,
         MemoryBudget budget,
         RefusalLog refusals,
         RequestLatencies latencies,
@@ -30,18 +34,6 @@ public record BrokerContext(
 
     public EventLoop getLoop() {
         return runtime.loop();
-    }
-
-    /**
-     * Refreshes the image for a request that can delete data, and drops the request if its client has disconnected by then.
-     * A broker that was paused reads requests that have timed out, and their topic's name may belong to a new topic.
-     */
-    public void refreshImageIfAwaited(Exchange exchange, Consumer<Boolean> callback) {
-        refresher.refreshImage(imageCurrent -> {
-            if (!exchange.getSession().isClosed()) {
-                callback.accept(imageCurrent);
-            }
-        });
     }
 
     public MetadataImage getImage() {

@@ -1,11 +1,17 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.runtime.Prefetchable;
 import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
 /** The transport of one Kafka client. Called on the state thread. */
-public interface ClientConnection {
+public interface ClientConnection extends Prefetchable {
     InetAddress getClientAddress();
+
+    /** Returns null for {@link ClientListener#createDefault}. */
+    default @Nullable ClientListener findListener() {
+        return null;
+    }
 
     /** Returns the subject of the client's verified certificate, if any. Also called on the network thread. */
     default @Nullable String getCertificateSubject() {

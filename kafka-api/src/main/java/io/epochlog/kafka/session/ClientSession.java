@@ -1,9 +1,10 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.runtime.Prefetchable;
 import java.nio.ByteBuffer;
 
 /** The Kafka protocol state of one {@link ClientConnection}. */
-public interface ClientSession {
+public interface ClientSession extends Prefetchable {
     /**
      * Decodes and validates a request on the connection's network thread, and returns the task that handles it on the
      * state thread. Tasks must run in request order. Invalid input yields a task that answers or closes the connection.
@@ -34,8 +35,13 @@ public interface ClientSession {
     /**
      * Runs {@code onAdmitted} once the broker has memory for the next request, which has {@code sizeBytes} and is mostly
      * unread. Called on the state thread, after the tasks of all earlier requests.
+     *
+     * @param resumed whether the request continues after {@link #suspendLargeRequest}; it then precedes new ones
      */
-    default void admitLargeRequest(int sizeBytes, Runnable onAdmitted) {
+    default void admitLargeRequest(int sizeBytes, boolean resumed, Runnable onAdmitted) {
         onAdmitted.run();
     }
+
+    /** Frees the memory of the admitted request, whose client has stopped sending. Called on the state thread. */
+    default void suspendLargeRequest() {}
 }

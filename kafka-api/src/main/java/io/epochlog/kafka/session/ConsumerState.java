@@ -1,16 +1,26 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.runtime.Prefetchable;
 import org.jspecify.annotations.Nullable;
 
 /** What one connection's Fetch requests need to know of its earlier requests. Confined to the state thread. */
-public final class ConsumerState {
+public final class ConsumerState implements Prefetchable {
+    private static final long COMMIT_SERIES_PAUSE_MS = 30_000;
+
+    private long standaloneCommitCount;
+    private long standaloneCommitMs;
     private final DivergedPositions divergedPositions = new DivergedPositions();
     private long positionLookupMs = Long.MIN_VALUE;
     private @Nullable FetchState fetchState;
 
     /** What the Fetch handler keeps between the requests of a connection. */
-    public interface FetchState {
+    public interface FetchState extends Prefetchable {
         void handleClose();
+    }
+
+    @Override
+    public int prefetchState() {
+        return fetchState == null ? 0 : fetchState.prefetchState();
     }
 
     /** Returns when a ListOffsets or OffsetForLeaderEpoch request last ended. */
@@ -40,5 +50,12 @@ public final class ConsumerState {
             fetchState.handleClose();
             fetchState = null;
         }
+    }
+
+    /** Notes an OffsetCommit without a member, and returns how many the connection has sent since its last long pause. */
+    public long countStandaloneCommit(long nowMs) {
+        standaloneCommitCount = nowMs - standaloneCommitMs < COMMIT_SERIES_PAUSE_MS ? standaloneCommitCount + 1 : 1;
+        standaloneCommitMs = nowMs;
+        return standaloneCommitCount;
     }
 }

@@ -4,7 +4,7 @@ import io.epochlog.kafka.codec.RequestHeaderReader;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.MemoryAccount;
-import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.Prefetchable;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -12,13 +12,14 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One request and its response. Created on a network thread, then confined to the state thread. Its handler completes it
  * at most once, also if the connection has closed meanwhile. Those of Produce and Fetch can then be reused.
  */
-public final class Exchange implements Runnable {
+public final class Exchange implements Runnable, Prefetchable {
     private Session session;
     private short apiKey;
     private short version;
@@ -32,7 +33,13 @@ public final class Exchange implements Runnable {
     private @Nullable Consumer<Exchange> responseGuard;
     private @Nullable Consumer<ApiMessage> responseEditor;
     private @Nullable ResponseFrame response;
+    private @Nullable ResponseFrame reusableFrame;
+
+    /** The session's next request, or the next idle exchange of the pool. */
+    private @Nullable Exchange next;
+
     private MemoryAccount.@Nullable Reservation reservation;
+    private ArrivalTracker.@Nullable Arrival arrival;
     private long startNanos;
     private boolean completed;
     private boolean delayable;
@@ -71,6 +78,37 @@ public final class Exchange implements Runnable {
     @Override
     public void run() {
         session.addExchange(this);
+    }
+
+    @Override
+    public int prefetchState() {
+        return sizeBytes + (response == null ? 0 : response.prefetchState());
+    }
+
+    /** Returns what {@link #setReusableFrame} has set during an earlier request. */
+    public @Nullable ResponseFrame getReusableFrame() {
+        return reusableFrame;
+    }
+
+    /** Keeps {@code frame} for the requests that reuse this exchange, so that the two stay adjacent in memory. */
+    public void setReusableFrame(@Nullable ResponseFrame frame) {
+        reusableFrame = frame;
+    }
+
+    @Nullable
+    Exchange getNext() {
+        return next;
+    }
+
+    void setNext(@Nullable Exchange exchange) {
+        next = exchange;
+    }
+
+    @Nullable
+    Exchange takeNext() {
+        Exchange exchange = next;
+        next = null;
+        return exchange;
     }
 
     public Session getSession() {
@@ -142,6 +180,21 @@ public final class Exchange implements Runnable {
         return frame;
     }
 
+    /** Returns {@code frame} with {@code throttle_time_ms} set. Decoding it is slow, but the quota bounds how often that happens. */
+    ResponseFrame addThrottleTime(ResponseFrame frame, int throttleTimeMs) {
+        // ApiVersions can be answered in another version, and SASL in raw tokens.
+        if (!ApiKeys.hasId(apiKey)
+                || apiKey == ApiKeys.API_VERSIONS.id
+                || !(frame instanceof MessageFrame || ((isProduce() || isFetch()) && version > 0))) {
+            return frame;
+        }
+        ApiKeys key = ApiKeys.forId(apiKey);
+        AbstractResponse message =
+                AbstractResponse.parseResponse(key, MessageFrame.readBody(frame, key, version), version);
+        message.maybeSetThrottleTimeMs(throttleTimeMs);
+        return new MessageFrame(correlationId, message.data(), version);
+    }
+
     /** Describes the sender for a log line. */
     public String describeClient() {
         return "client.id=" + (pooled ? session.getClientId() : clientId) + " at "
@@ -153,10 +206,21 @@ public final class Exchange implements Runnable {
         handler = null;
         recordStart();
         startedHandler.accept(this);
+        // A request that waits for minutes must not retain an old image.
+        arrival = null;
+    }
+
+    void setArrival(ArrivalTracker.Arrival earliestArrival) {
+        arrival = earliestArrival;
+    }
+
+    /** Valid until the handler returns, for every request but Produce and Fetch. */
+    ArrivalTracker.Arrival getArrival() {
+        return Objects.requireNonNull(arrival);
     }
 
     void recordStart() {
-        startNanos = session.getContext().getLoop().getMonotonicNanos();
+        startNanos = session.getContext().getLoop().getEventNanos();
     }
 
     /** Has {@code requestReservation} released on completion. */
@@ -255,10 +319,9 @@ public final class Exchange implements Runnable {
         if (reservation != null) {
             reservation.releaseBytes();
         }
-        Metrics.Histogram latency = session.getContext().latencies().findHistogram(apiKey);
-        if (latency != null) {
-            latency.recordNanos(session.getContext().getLoop().getMonotonicNanos() - startNanos);
-        }
+        session.getContext()
+                .latencies()
+                .recordLatency(apiKey, session.getContext().getLoop().getEventNanos() - startNanos);
         session.handleCompletion(this);
     }
 

@@ -41,12 +41,17 @@ final class MessageFrame implements ResponseFrame {
 
     /** Decodes what {@code frame} writes. */
     static ApiMessage decodeMessage(ResponseFrame frame, ApiKeys apiKey, short version) {
+        ApiMessage message = apiKey.messageType.newResponse();
+        message.read(readBody(frame, apiKey, version), version);
+        return message;
+    }
+
+    /** Returns what {@code frame} writes after its header. */
+    static ByteBufferAccessor readBody(ResponseFrame frame, ApiKeys apiKey, short version) {
         ByteBuffer bytes = ByteBuffer.allocate(frame.getMaxSizeBytes());
         frame.writeTo(bytes);
         ByteBufferAccessor input = new ByteBufferAccessor(bytes.flip().position(Integer.BYTES));
         new ResponseHeaderData().read(input, apiKey.responseHeaderVersion(version));
-        ApiMessage message = apiKey.messageType.newResponse();
-        message.read(input, version);
-        return message;
+        return input;
     }
 }

@@ -32,7 +32,8 @@ public final class RefusalLog {
         UNKNOWN_COMMITTED_EPOCH(
                 "kafka_unknown_committed_epochs_total",
                 "OffsetFetch responses with a leader epoch above the partition's"),
-        TRANSACTION("kafka_transactional_requests_total", "Refused attempts to use transactions");
+        EXPIRED_POSITION("kafka_expired_positions_total", "Fetches of a position whose records were deleted"),
+        OUTDATED("kafka_outdated_requests_total", "Administrative changes that were dropped after a delay");
 
         private final String metricName;
         private final String help;
@@ -52,13 +53,6 @@ public final class RefusalLog {
         for (Kind kind : Kind.values()) {
             counters.put(kind, runtime.metrics().createCounter(kind.metricName, kind.help));
         }
-    }
-
-    public void recordTransactionAttempt(Exchange exchange) {
-        recordRefusal(
-                Kind.TRANSACTION,
-                () -> "refused " + exchange.describeClient()
-                        + ": transactions are not supported; remove transactional.id");
     }
 
     /** {@code message} can contain a client's text, so its control characters are replaced. */

@@ -1,9 +1,10 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.runtime.Prefetchable;
 import java.nio.ByteBuffer;
 
 /** A response that is serialized once, on the state thread. */
-public interface ResponseFrame {
+public interface ResponseFrame extends Prefetchable {
     /** Returns an upper bound of the size on the wire, including the four-byte length prefix. */
     int getMaxSizeBytes();
 

@@ -1,7 +1,9 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /**
  * The connections that have a response due, in FIFO order. A Fetch response is encoded when its connection is dequeued, so
@@ -13,21 +15,52 @@ final class ResponseQueue {
 
     private static final int MAX_BYTES_PER_TASK = 1 << 20;
 
+    /** After a response of this size, the next one is likely to be cut at the client's limit of 1 MiB for a partition. */
+    private static final int LARGE_RESPONSE_BYTES = 256 * 1024;
+
+    /** This many small responses cost about as much as 1 MiB, so the bypass takes at most half of the time. */
+    private static final int WRITES_PER_BYPASS = 64;
+
     private final EventLoop loop;
     private final ArrayDeque<Session> sessions = new ArrayDeque<>();
+
+    /** Connections with large responses. These cannot grow, so a hot partition would fall behind by each wait in a long queue. */
+    private final ArrayDeque<Session> bypassSessions = new ArrayDeque<>();
+
+    /** Open-loop producers. Their responses delay no record, so they yield to all others, and absorb a shortage of CPU time. */
+    private final ArrayDeque<Session> lowPrioritySessions = new ArrayDeque<>();
+
+    private final BatchingDelay delay;
     private final Runnable sendTask = this::sendResponses;
     private boolean taskPending;
+    private long writesSinceBypass;
 
-    ResponseQueue(EventLoop loop) {
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
+
+    ResponseQueue(EventLoop loop, BatchingDelay delay) {
+        this.delay = delay;
         this.loop = loop;
     }
 
     int getLength() {
-        return sessions.size();
+        return sessions.size() + bypassSessions.size() + lowPrioritySessions.size();
     }
 
-    void addSession(Session session) {
-        sessions.addLast(session);
+    void addSession(Session session, long previousResponseBytes) {
+        boolean bypassing = previousResponseBytes >= LARGE_RESPONSE_BYTES
+                && (bypassSessions.size() + 1) * WRITES_PER_BYPASS < sessions.size();
+        (bypassing ? bypassSessions : sessions).addLast(session);
+        scheduleTask();
+    }
+
+    /** {@link #addSession} can still add {@code session} while it waits here. */
+    void addLowPrioritySession(Session session) {
+        lowPrioritySessions.addLast(session);
+        scheduleTask();
+    }
+
+    private void scheduleTask() {
         if (!taskPending) {
             taskPending = true;
             loop.executeAtLowPriority(sendTask);
@@ -35,18 +68,45 @@ final class ResponseQueue {
     }
 
     private void sendResponses() {
+        promoteSessions();
+        prefetchResponses();
         long sentBytes = 0;
         for (int count = 0;
-                count < MAX_WRITES_PER_TASK && sentBytes < MAX_BYTES_PER_TASK && !sessions.isEmpty();
+                count < MAX_WRITES_PER_TASK
+                        && sentBytes < MAX_BYTES_PER_TASK
+                        && getLength() > lowPrioritySessions.size();
                 count++) {
-            if (sessions.getFirst().deferIfTransportIsBehind(sendTask)) {
+            boolean bypassDue =
+                    !bypassSessions.isEmpty() && (writesSinceBypass >= WRITES_PER_BYPASS || sessions.isEmpty());
+            ArrayDeque<Session> queue = bypassDue ? bypassSessions : sessions;
+            if (queue.getFirst().deferIfTransportIsBehind(sendTask)) {
                 return;
             }
-            sentBytes += sessions.removeFirst().sendDueResponses();
+            writesSinceBypass = bypassDue ? 0 : writesSinceBypass + 1;
+            sentBytes += queue.removeFirst().sendDueResponses();
         }
-        taskPending = !sessions.isEmpty();
+        taskPending = getLength() > 0;
         if (taskPending) {
             loop.executeAtLowPriority(sendTask);
         }
+    }
+
+    /** Moves the low-priority connections that are overdue, or that this task has capacity for, to the end of the queue. */
+    private void promoteSessions() {
+        long overdueMs = loop.getEventMs() - delay.getMaxLowPriorityWaitMs();
+        while (!lowPrioritySessions.isEmpty()
+                && (sessions.size() < MAX_WRITES_PER_TASK
+                        || lowPrioritySessions.getFirst().getLowPriorityStartMs() <= overdueMs)) {
+            lowPrioritySessions.removeFirst().endLowPriorityWait();
+        }
+    }
+
+    private void prefetchResponses() {
+        int sum = 0;
+        Iterator<Session> iterator = sessions.iterator();
+        for (int count = 0; count != MAX_WRITES_PER_TASK && iterator.hasNext(); count++) {
+            sum += iterator.next().prefetchResponses();
+        }
+        prefetchedSum = sum;
     }
 }

@@ -1,13 +1,14 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.codec.RequestHeaderReader;
+import io.epochlog.kafka.operator.ClientName;
+import io.epochlog.kafka.operator.ClientUsage;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorResponse;
-import io.epochlog.runtime.MemoryAccount;
-import io.epochlog.runtime.Timer;
+import io.epochlog.metadata.Acl;
+import io.epochlog.metadata.QuotaEntity;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -27,37 +28,70 @@ public final class Session implements ClientSession {
     /** Requests of this size are worth a write each, and hold the producer's buffers. */
     private static final int MAX_DELAYED_REQUEST_BYTES = 64 * 1024;
 
-    /** A client that announces a large request and does not send it holds its reservation for this long. */
-    private static final long ADMISSION_TIMEOUT_MS = 250;
+    /** A producer that was silent for this long after a response was not waiting for it. */
+    private static final long OPEN_LOOP_SILENCE_MS = 30;
+
+    private static final long NOT_QUEUED = -1;
 
     private final BrokerContext context;
     private final SessionRegistry registry;
     private final FrameDecoder decoder;
     private final ClientConnection connection;
     private final Authentication authentication;
+    private final long openNanos;
     private final ConsumerState consumerState = new ConsumerState();
 
-    /** Requests that have started and are not answered. All of them precede {@code waitingExchanges}. */
-    private final ArrayDeque<Exchange> startedExchanges = new ArrayDeque<>(5);
-
-    private final ArrayDeque<Exchange> waitingExchanges = new ArrayDeque<>(1);
     private final AcknowledgementTimer acknowledgementTimer;
 
-    /** The reservation of the next request, if that is large. */
-    private MemoryAccount.@Nullable Reservation admission;
+    /** The ends of the list of unanswered requests. It is linked through the exchanges, which saves cache misses. */
+    private @Nullable Exchange oldestExchange;
 
-    private @Nullable Timer admissionTimer;
+    private @Nullable Exchange newestExchange;
+
+    /** The first request of the list that has not started. No later one has. */
+    private @Nullable Exchange waitingExchange;
+
+    private int unansweredCount;
+    private int startedCount;
+
+    /** The reservation of the next request, if that is large. */
+    private @Nullable LargeRequestAdmission admission;
+
     private @Nullable String clientId;
+    /** Exists only once the cluster has a quota. */
+    private @Nullable SessionThrottle throttle;
+
+    /** Since the last {@link #takeUsage}. They are fields of the session because an object would cost each request a cache miss. */
+    private long requestCount;
+
+    private long requestBytes;
+    private long responseBytes;
+
+    /** Exists from the first request that it measures. */
+    private @Nullable FloodThrottle floodThrottle;
+
+    /** Copies of its state, which save each small request a cache miss. */
+    private boolean light = true;
+
+    private boolean floodPaused;
     private long connectionId;
     private long unansweredBytes;
     private long unsentBytes;
+    private long previousResponseBytes;
 
     /** Completed exchanges whose responses must not wait for others. */
     private int urgentResponseCount;
 
+    private long responseMs = Long.MAX_VALUE;
+    private long lowPriorityStartMs = NOT_QUEUED;
+
+    /** Whether the client's requests appear to be independent of its responses. */
+    private boolean openLoop;
+
     private boolean registered;
     private boolean producer;
     private boolean javaClient;
+    private boolean librdkafka;
     private boolean readingPaused;
     private boolean queued;
     private boolean closed;
@@ -73,11 +107,16 @@ public final class Session implements ClientSession {
 
     public Session(BrokerContext context, SessionRegistry registry, FrameDecoder decoder, ClientConnection connection) {
         this.context = context;
+        openNanos = context.getLoop().getMonotonicNanos();
         this.registry = registry;
         this.decoder = decoder;
         this.connection = connection;
-        authentication = new Authentication(connection);
-        acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueResponses);
+        authentication = new Authentication(
+                connection,
+                Objects.requireNonNullElseGet(
+                        connection.findListener(),
+                        () -> ClientListener.createDefault(context.settings().security())));
+        acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
     }
 
     @Override
@@ -95,9 +134,22 @@ public final class Session implements ClientSession {
     public boolean tryHandleInPlace(ByteBuffer frame) {
         return registered
                 && !closed
-                && waitingExchanges.isEmpty()
+                && waitingExchange == null
                 && registry.isAcceptingRequests()
                 && decoder.tryHandleInPlace(this, frame);
+    }
+
+    @Override
+    public int prefetchState() {
+        if (!producer) {
+            return (int) unsentBytes + consumerState.prefetchState();
+        }
+        return (int) unsentBytes
+                + (oldestExchange == null || newestExchange == null
+                        ? 0
+                        : oldestExchange.getSizeBytes()
+                                + newestExchange.getSizeBytes()
+                                + acknowledgementTimer.prefetchState());
     }
 
     @Override
@@ -106,12 +158,18 @@ public final class Session implements ClientSession {
     }
 
     @Override
-    public void admitLargeRequest(int sizeBytes, Runnable onAdmitted) {
+    public void admitLargeRequest(int sizeBytes, boolean resumed, Runnable onAdmitted) {
         if (!closed) {
-            admission = context.budget().largeRequests().reserveBytes(sizeBytes, reservation -> {
-                admissionTimer = context.getLoop().scheduleMs(ADMISSION_TIMEOUT_MS, reservation::releaseBytes);
-                onAdmitted.run();
-            });
+            admission = new LargeRequestAdmission();
+            admission.reserveBytes(context, sizeBytes, resumed, onAdmitted);
+        }
+    }
+
+    @Override
+    public void suspendLargeRequest() {
+        if (admission != null) {
+            admission.releaseBytes();
+            admission = null;
         }
     }
 
@@ -146,6 +204,38 @@ public final class Session implements ClientSession {
         return clientId;
     }
 
+    ClientName getClientName() {
+        String principal = authentication.findPrincipal();
+        return new ClientName(
+                principal == null ? "" : principal.substring(Acl.USER_PREFIX.length()),
+                clientId == null
+                        ? ""
+                        : clientId.substring(0, Math.min(clientId.length(), QuotaEntity.MAX_NAME_LENGTH)));
+    }
+
+    /** Returns the traffic since the last call, or null if there was none. */
+    @Nullable
+    ClientUsage takeUsage() {
+        ClientUsage usage = requestCount == 0
+                ? null
+                : new ClientUsage(
+                        getClientName(),
+                        getClientAddress().getHostAddress(),
+                        requestCount,
+                        requestBytes,
+                        responseBytes);
+        requestCount = 0;
+        requestBytes = 0;
+        responseBytes = 0;
+        return usage;
+    }
+
+    /** Returns how much of {@code requestedBytes} the client's quota and the memory budget allow in the next Fetch response. */
+    public int limitFetchBytes(int requestedBytes) {
+        return context.budget()
+                .limitFetchBytes(throttle == null ? requestedBytes : throttle.limitFetchBytes(requestedBytes));
+    }
+
     long getUnansweredBytes() {
         return unansweredBytes;
     }
@@ -163,8 +253,14 @@ public final class Session implements ClientSession {
         return javaClient;
     }
 
+    /** Returns whether ApiVersions named librdkafka or one of Confluent's bindings for it. */
+    public boolean isLibrdkafka() {
+        return librdkafka;
+    }
+
     public void setClientSoftwareName(String name) {
         javaClient = name.equals("apache-kafka-java");
+        librdkafka = name.equals("librdkafka") || name.startsWith("confluent-kafka-");
     }
 
     public boolean isClosed() {
@@ -177,6 +273,14 @@ public final class Session implements ClientSession {
             renewConnectionId();
         }
         return connectionId;
+    }
+
+    public ClientListener getListener() {
+        return authentication.getListener();
+    }
+
+    public long getOpenNanos() {
+        return openNanos;
     }
 
     public void renewConnectionId() {
@@ -192,12 +296,12 @@ public final class Session implements ClientSession {
         registry.addProduceBytes(deltaBytes);
     }
 
-    BrokerContext getContext() {
+    public BrokerContext getContext() {
         return context;
     }
 
     public boolean canStart(StartMode startMode) {
-        return unsentBytes < MAX_UNSENT_BYTES && (startMode == StartMode.PIPELINED || startedExchanges.isEmpty());
+        return unsentBytes < MAX_UNSENT_BYTES && (startMode == StartMode.PIPELINED || startedCount == 0);
     }
 
     /** Starts the request that is open on the reader of {@code handler}. Requires {@link #canStart}. */
@@ -208,8 +312,8 @@ public final class Session implements ClientSession {
         if (responseGuard != null) {
             exchange.setResponseGuard(responseGuard);
         }
-        recordArrival(exchange);
-        startedExchanges.addLast(exchange);
+        appendExchange(exchange);
+        startedCount++;
         exchange.recordStart();
         handler.startRequest(exchange);
         enforceLimits();
@@ -226,8 +330,13 @@ public final class Session implements ClientSession {
             clientId = exchange.getClientId();
             registry.addSession(this);
         }
-        recordArrival(exchange);
-        waitingExchanges.addLast(exchange);
+        appendExchange(exchange);
+        if (waitingExchange == null) {
+            waitingExchange = exchange;
+        }
+        if (!exchange.isProduce() && !exchange.isFetch()) {
+            exchange.setArrival(registry.getArrivalTracker().estimateArrival());
+        }
         startWaitingExchanges();
         if (admission != null) {
             transferAdmission(admission, exchange);
@@ -237,11 +346,22 @@ public final class Session implements ClientSession {
 
     /** Returns whether a request other than Fetch waits for the answer to the oldest one. */
     public boolean isLongPollBlockingRequests() {
-        return startedExchanges.size() > 1
-                || (!waitingExchanges.isEmpty() && !waitingExchanges.getLast().isFetch());
+        return startedCount > 1
+                || (waitingExchange != null
+                        && !Objects.requireNonNull(newestExchange).isFetch());
     }
 
     void handleCompletion(Exchange exchange) {
+        if (exchange.isProduce()) {
+            light = light || Objects.requireNonNull(floodThrottle).isLight();
+            // Only a successful request is delayable. A refusal says nothing about queues.
+            if (light && exchange.isDelayable()) {
+                long nowMs = context.getLoop().getEventMs();
+                registry.getFloodControl().recordLatency(nowMs - exchange.getStartMs(), nowMs);
+            }
+        } else if (!exchange.isFetch() && exchange.getResponse() != null) {
+            chargeLoad(exchange.getResponse().getMaxSizeBytes());
+        }
         urgentResponseCount += exchange.isDelayable() ? 0 : 1;
         enqueueIfDue();
     }
@@ -249,7 +369,18 @@ public final class Session implements ClientSession {
     void enqueueResponses() {
         if (!queued && !closed) {
             queued = true;
-            registry.getResponseQueue().addSession(this);
+            registry.getResponseQueue().addSession(this, previousResponseBytes);
+        }
+    }
+
+    long getLowPriorityStartMs() {
+        return lowPriorityStartMs;
+    }
+
+    void endLowPriorityWait() {
+        lowPriorityStartMs = NOT_QUEUED;
+        if (oldestExchange != null && oldestExchange.isCompleted()) {
+            enqueueResponses();
         }
     }
 
@@ -257,23 +388,35 @@ public final class Session implements ClientSession {
         return connection.deferIfTransportIsBehind(retryTask);
     }
 
+    /** Like {@link #prefetchState}, for {@link #sendDueResponses}. */
+    int prefetchResponses() {
+        int sum = (int) unsentBytes + connection.prefetchState() + acknowledgementTimer.prefetchState();
+        for (Exchange exchange = oldestExchange; exchange != null; exchange = exchange.getNext()) {
+            sum += exchange.prefetchState();
+        }
+        return producer ? sum : sum + consumerState.prefetchState();
+    }
+
     /** Called when the connection is dequeued. Returns an upper bound of the bytes sent. */
     long sendDueResponses() {
-        while (!startedExchanges.isEmpty() && startedExchanges.getFirst().hasDeferredResponse()) {
-            startedExchanges.getFirst().buildDeferredResponse();
+        while (oldestExchange != null && oldestExchange.hasDeferredResponse()) {
+            oldestExchange.buildDeferredResponse();
         }
         queued = false;
         long sentBytes = sendCompletedResponses();
+        previousResponseBytes = sentBytes;
+        responseMs = context.getLoop().getEventMs();
         startWaitingExchanges();
         updateReadingPaused();
         return sentBytes;
     }
 
     void updateReadingPaused() {
-        boolean paused = startedExchanges.size() + waitingExchanges.size()
-                        >= context.settings().maxConnectionRequests()
+        boolean paused = unansweredCount >= context.settings().maxConnectionRequests()
                 || unansweredBytes >= context.settings().maxConnectionBytes()
-                || (producer && registry.areProducersPaused());
+                || (producer && registry.areProducersPaused())
+                || floodPaused
+                || (throttle != null && throttle.isPaused());
         if (paused != readingPaused && !closed) {
             readingPaused = paused;
             connection.setReadingPaused(paused);
@@ -300,36 +443,71 @@ public final class Session implements ClientSession {
     /** An unregistered broker knows no users, so with authentication the reason is only in the logs. */
     private void explainUnavailability(Exchange exchange) {
         if (closed
+                || waitingExchange != null
                 || !exchange.isOperatorRequest()
                 || context.settings().security().authenticationRequired()) {
             return;
         }
         String reason = context.controller().findInactiveReason();
         if (reason != null) {
-            recordArrival(exchange);
-            startedExchanges.addLast(exchange);
+            appendExchange(exchange);
+            startedCount++;
             exchange.recordStart();
             exchange.sendBytes(OperatorProtocol.RESPONSE_CODEC.encode(new OperatorResponse.Unavailable(reason)));
         }
     }
 
-    private void recordArrival(Exchange exchange) {
+    private void appendExchange(Exchange exchange) {
         addUnansweredBytes(exchange.getSizeBytes());
-        if (!exchange.isFetch() && !startedExchanges.isEmpty()) {
+        chargeLoad(FloodThrottle.computeCostBytes(exchange));
+        if (!exchange.isFetch() && startedCount > 0) {
             // After a failover, a consumer's Metadata or OffsetForLeaderEpoch must not wait out its own long poll.
-            startedExchanges.getFirst().endLongPoll();
+            Objects.requireNonNull(oldestExchange).endLongPoll();
             acknowledgementTimer.recordPipelinedRequest();
         }
+        if (newestExchange == null) {
+            openLoop = context.getLoop().getEventMs() - responseMs >= OPEN_LOOP_SILENCE_MS;
+            oldestExchange = exchange;
+        } else {
+            newestExchange.setNext(exchange);
+        }
+        newestExchange = exchange;
+        unansweredCount++;
+    }
+
+    private void chargeLoad(long costBytes) {
+        if (costBytes == 0) {
+            return;
+        }
+        if (floodThrottle == null) {
+            floodThrottle = new FloodThrottle(context.getLoop(), registry.getFloodControl(), () -> {
+                floodPaused = false;
+                updateReadingPaused();
+            });
+        }
+        // A quota states the rate that the operator has chosen for this client.
+        floodThrottle.chargeBytes(costBytes, !producer || throttle == null || !throttle.hasProducerQuota());
+        light = floodThrottle.isLight();
+        floodPaused = floodThrottle.isPaused();
+    }
+
+    private void removeOldestExchange(Exchange exchange) {
+        oldestExchange = exchange.takeNext();
+        if (oldestExchange == null) {
+            newestExchange = null;
+        }
+        unansweredCount--;
+        startedCount--;
+        addUnansweredBytes(-exchange.getSizeBytes());
     }
 
     /** Only a Produce request in progress keeps its reservation: a client chooses how long any other request takes. */
-    private void transferAdmission(MemoryAccount.Reservation reservation, Exchange exchange) {
+    private void transferAdmission(LargeRequestAdmission granted, Exchange exchange) {
         admission = null;
-        Objects.requireNonNull(admissionTimer).cancel();
-        if (exchange.isProduce() && waitingExchanges.isEmpty() && !exchange.isCompleted()) {
-            exchange.holdReservation(reservation);
+        if (exchange.isProduce() && waitingExchange == null && !exchange.isCompleted()) {
+            granted.transferTo(exchange);
         } else {
-            reservation.releaseBytes();
+            granted.releaseBytes();
         }
     }
 
@@ -340,35 +518,53 @@ public final class Session implements ClientSession {
     }
 
     private void enqueueIfDue() {
-        Exchange oldest = queued ? null : startedExchanges.peekFirst();
+        Exchange oldest = queued ? null : oldestExchange;
         if (oldest != null
                 && oldest.isCompleted()
                 && !(canDelayResponses() && acknowledgementTimer.tryDelay(oldest.getStartMs()))) {
+            enqueueByPriority();
+        }
+    }
+
+    private void enqueueByPriority() {
+        if (!openLoop || !canDelayResponses()) {
             enqueueResponses();
+        } else if (lowPriorityStartMs == NOT_QUEUED) {
+            lowPriorityStartMs = context.getLoop().getEventMs();
+            registry.getResponseQueue().addLowPrioritySession(this);
         }
     }
 
     private boolean canDelayResponses() {
         return urgentResponseCount == 0
-                && startedExchanges.size() <= MAX_DELAYED_REQUESTS
-                && waitingExchanges.isEmpty()
+                && startedCount <= MAX_DELAYED_REQUESTS
+                && waitingExchange == null
                 && unansweredBytes < MAX_DELAYED_REQUEST_BYTES;
     }
 
     private long sendCompletedResponses() {
         acknowledgementTimer.endDelay();
         long sentBytes = 0;
-        while (!startedExchanges.isEmpty() && startedExchanges.getFirst().isCompleted()) {
-            Exchange exchange = startedExchanges.removeFirst();
-            addUnansweredBytes(-exchange.getSizeBytes());
+        if (throttle == null && !registry.getQuotaMeters().getDefinitions().isEmpty()) {
+            throttle = new SessionThrottle(this, registry.getQuotaMeters());
+        }
+        while (oldestExchange != null && oldestExchange.isCompleted()) {
+            Exchange exchange = oldestExchange;
+            removeOldestExchange(exchange);
             urgentResponseCount -= exchange.isDelayable() ? 0 : 1;
             ResponseFrame response = exchange.takeResponse();
+            requestCount++;
+            requestBytes += exchange.getSizeBytes();
+            if (throttle != null) {
+                response = throttle.chargeExchange(exchange, response);
+            }
             if (response != null) {
                 sentBytes += response.getMaxSizeBytes();
                 connection.send(response);
             }
             registry.recycleExchange(exchange);
         }
+        responseBytes += sentBytes;
         connection.flushResponses();
         return sentBytes;
     }
@@ -384,10 +580,10 @@ public final class Session implements ClientSession {
     }
 
     private void startWaitingExchanges() {
-        while (!waitingExchanges.isEmpty()
-                && canStart(waitingExchanges.getFirst().getStartMode())) {
-            Exchange exchange = waitingExchanges.removeFirst();
-            startedExchanges.addLast(exchange);
+        while (waitingExchange != null && canStart(waitingExchange.getStartMode())) {
+            Exchange exchange = waitingExchange;
+            waitingExchange = exchange.getNext();
+            startedCount++;
             exchange.startHandler();
         }
     }
@@ -397,8 +593,14 @@ public final class Session implements ClientSession {
         addUnansweredBytes(-unansweredBytes);
         setUnsentBytes(0);
         registry.removeSession(this);
-        startedExchanges.clear();
-        waitingExchanges.clear();
+        // A handler that still has a request must not keep the later ones in memory.
+        while (oldestExchange != null) {
+            oldestExchange = oldestExchange.takeNext();
+        }
+        newestExchange = null;
+        waitingExchange = null;
+        unansweredCount = 0;
+        startedCount = 0;
         consumerState.handleClose();
         if (admission != null) {
             admission.releaseBytes();

@@ -4,19 +4,20 @@ import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What all connections of a broker share: the response queue, the pool of exchanges and the memory limits. Confined to the state thread. */
 public final class SessionRegistry {
     private static final long AVAILABILITY_CHECK_INTERVAL_MS = 100;
-    private static final int MAX_IDLE_EXCHANGES = 16_384;
+    private static final int MAX_IDLE_EXCHANGES = 4096;
 
     private final LocalReplicas replicas;
+    private final StarvationCheck starvationCheck;
     private final MemoryAccount appends;
     private final MemoryAccount requests;
     private final RefusalLog refusals;
@@ -25,8 +26,13 @@ public final class SessionRegistry {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Session> producers = new LinkedHashSet<>();
 
-    private final ArrayDeque<Exchange> idleExchanges = new ArrayDeque<>();
     private final ResponseQueue responseQueue;
+    private final FloodControl floodControl;
+    private final QuotaMeters quotaMeters;
+    private final UsageSampler usageSampler;
+    private @Nullable Exchange idleExchange;
+    private int idleExchangeCount;
+    private final ArrivalTracker arrivalTracker;
     private long lastConnectionId;
 
     private boolean producersPaused;
@@ -34,12 +40,17 @@ public final class SessionRegistry {
 
     public SessionRegistry(BrokerContext context, LocalReplicas replicas) {
         this.replicas = replicas;
+        starvationCheck = new StarvationCheck(context, replicas);
         refusals = context.refusals();
+        quotaMeters = new QuotaMeters(context);
+        usageSampler = new UsageSampler(context, sessions);
         appends = context.budget().appends();
         requests = context.budget().requests();
         NodeRuntime runtime = context.runtime();
-        responseQueue = new ResponseQueue(runtime.loop());
+        responseQueue = new ResponseQueue(runtime.loop(), runtime.batchingDelay());
         Metrics metrics = runtime.metrics();
+        floodControl = new FloodControl(
+                runtime.batchingDelay(), metrics, runtime.loop().getMonotonicMs());
         metrics.registerGauge(
                 "kafka_response_queue_length", "Connections that wait to be sent a response", responseQueue::getLength);
         metrics.registerGauge(
@@ -51,12 +62,38 @@ public final class SessionRegistry {
         unavailableCloses = metrics.createCounter(
                 "kafka_unavailable_closes_total", "Client connections closed while the broker could not serve");
 
-        runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, this::closeSessionsIfUnavailable);
+        arrivalTracker = new ArrivalTracker(context);
+        runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, () -> {
+            arrivalTracker.runTick();
+            closeSessionsIfUnavailable();
+        });
     }
 
     /** R2 and R10: a broker that is unregistered or isolated answers nothing, so that clients turn to another. */
     boolean isAcceptingRequests() {
         return !isolated && replicas.isServing();
+    }
+
+    ArrivalTracker getArrivalTracker() {
+        return arrivalTracker;
+    }
+
+    /** Closes up to {@code maxCount} of the oldest connections, and returns the number that remain. */
+    public int closeSessions(int maxCount) {
+        sessions.stream().limit(maxCount).toList().forEach(Session::closeConnection);
+        return sessions.size();
+    }
+
+    QuotaMeters getQuotaMeters() {
+        return quotaMeters;
+    }
+
+    public UsageSampler getUsageSampler() {
+        return usageSampler;
+    }
+
+    FloodControl getFloodControl() {
+        return floodControl;
     }
 
     ResponseQueue getResponseQueue() {
@@ -65,12 +102,20 @@ public final class SessionRegistry {
 
     /** Returns the most recently used idle exchange, which is the likeliest to be in the processor's cache. */
     Exchange acquireExchange(Session session) {
-        return idleExchanges.isEmpty() ? new Exchange(session) : idleExchanges.removeLast();
+        Exchange exchange = idleExchange;
+        if (exchange == null) {
+            return new Exchange(session);
+        }
+        idleExchange = exchange.takeNext();
+        idleExchangeCount--;
+        return exchange;
     }
 
     void recycleExchange(Exchange exchange) {
-        if (exchange.isPooled() && idleExchanges.size() < MAX_IDLE_EXCHANGES) {
-            idleExchanges.addLast(exchange);
+        if (exchange.isPooled() && idleExchangeCount < MAX_IDLE_EXCHANGES) {
+            exchange.setNext(idleExchange);
+            idleExchange = exchange;
+            idleExchangeCount++;
         }
     }
 
@@ -87,6 +132,7 @@ public final class SessionRegistry {
     }
 
     void removeSession(Session session) {
+        usageSampler.addClosedSession(session);
         sessions.remove(session);
         producers.remove(session);
     }
@@ -124,7 +170,7 @@ public final class SessionRegistry {
 
     private void closeSessionsIfUnavailable() {
         isolated = replicas.isIsolated();
-        if (!isAcceptingRequests()) {
+        if (starvationCheck.handleTick() || !isAcceptingRequests()) {
             unavailableCloses.add(sessions.size());
             List.copyOf(sessions).forEach(Session::closeConnection);
         }

@@ -11,6 +11,7 @@ import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.kafka.session.KafkaApiSettings;
+import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -101,6 +102,42 @@ class AdminApiTest {
     }
 
     @Test
+    void listsAFailedBrokerBrieflyAndOnlyForLibrdkafka() {
+        TestClient librdkafka = cluster.connectClient(1);
+        librdkafka.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName("confluent-kafka-python"),
+                ApiVersionsResponseData.class);
+        MetadataRequestData request = new MetadataRequestData().setTopics(List.of());
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(2);
+
+        assertThat(librdkafka.callApi(request, MetadataResponseData.class).brokers())
+                .hasSize(3);
+        assertThat(client.callApi(request, MetadataResponseData.class).brokers())
+                .hasSize(2);
+
+        cluster.simulation.runForMs(5_000);
+        assertThat(librdkafka.callApi(request, MetadataResponseData.class).brokers())
+                .hasSize(2);
+    }
+
+    @Test
+    void disconnectsClientsOnlyWhenBothFailedAndStarved() {
+        TestClient starvedClient = cluster.connectClient(3);
+        fetchTopicMetadata(starvedClient, "events");
+        cluster.simulation.getNode(3).stallLoops("", 700);
+        cluster.simulation.runForMs(1_000);
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(300);
+        assertThat(starvedClient.closed).isFalse();
+
+        cluster.simulation.getNode(3).stallLoops("", 700);
+        cluster.simulation.runForMs(800);
+
+        assertThat(starvedClient.closed).isTrue();
+    }
+
+    @Test
     void reportsUnknownTopicOnlyFromCurrentImage() {
         cluster.getBroker(2).channel().updateDelayMs = 5_000;
         assertThat(createTopic(client, createTopicSpec("new"), 7).errorCode()).isZero();
@@ -184,6 +221,8 @@ class AdminApiTest {
                 .containsExactly("86400000 from 1", "-1 from 5");
         assertThat(results.get(1).configs())
                 .extracting(DescribeConfigsResourceResult::name)
+                .contains("num.partitions", "default.replication.factor")
+                .filteredOn(key -> !ClusterSettings.isKnownKey(key))
                 .containsExactly("data.directory", "leader.replication.throttled.rate");
         DescribeLogDirsResult directory = client.callApi(
                         new DescribeLogDirsRequestData().setTopics(null), DescribeLogDirsResponseData.class)

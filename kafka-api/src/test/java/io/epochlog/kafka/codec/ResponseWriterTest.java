@@ -138,9 +138,9 @@ class ResponseWriterTest {
     private <R extends PartitionResult> void assertEqualBytes(
             ResponseWriter<R> writer, List<R> results, ApiMessage expected, short version) {
         int correlationId = random.nextInt();
-        ByteBuffer actual =
-                ByteBuffer.allocate(1 + writer.computeMaxSizeBytes(results)).position(1);
-        writer.writeResponse(actual, correlationId, version, results);
+        ByteBuffer actual = ByteBuffer.allocate(1 + writer.computeMaxSizeBytes(results, results.size()))
+                .position(1);
+        writer.writeResponse(actual, correlationId, version, results, results.size());
         assertThat(actual.flip().position(1).getInt()).isEqualTo(actual.remaining());
         assertThat(actual)
                 .as("version %d of %s", version, expected)

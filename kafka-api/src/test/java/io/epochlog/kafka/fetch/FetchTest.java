@@ -7,6 +7,7 @@ import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.Topic;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,6 +49,36 @@ class FetchTest {
                     .containsExactly(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER, Errors.UNKNOWN_TOPIC_OR_PARTITION);
             assertThat(results.get(1).currentLeader().leaderId()).isEqualTo(version >= 16 ? 2 : -1);
         }
+    }
+
+    @Test
+    void alternatesErrorAndEmptyResultForRetriesWithoutEpochAtFollower() {
+        producer.produceRecords(topic, 0, 0, 3, 10);
+        cluster.moveLeader(topic, 0, 2);
+        List<Errors> errors = new ArrayList<>();
+        for (int epoch : List.of(1, 1, -1, -1, -1)) {
+            consumer.sendRequest(
+                    Requests.createFetch(topic, Requests.createPosition(0, 0).setCurrentLeaderEpoch(epoch)),
+                    (short) 17);
+            PartitionData result = consumer.receiveFetchResults().getFirst();
+            assertThat(Requests.listOffsets(result)).isEmpty();
+            errors.add(Errors.forCode(result.errorCode()));
+        }
+        assertThat(errors)
+                .containsExactly(
+                        Errors.FENCED_LEADER_EPOCH,
+                        Errors.FENCED_LEADER_EPOCH,
+                        Errors.NONE,
+                        Errors.NOT_LEADER_OR_FOLLOWER,
+                        Errors.NONE);
+    }
+
+    @Test
+    void refusesOffsetsTopic() {
+        Topic offsetsTopic = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1);
+        assertThat(consumer.fetchPartition(offsetsTopic, Requests.createPosition(0, 0))
+                        .errorCode())
+                .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }
 
     @Test

@@ -63,7 +63,7 @@ class BatchValidatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"16, transactional", "32, control", "8, log append time", "64, delete horizon", "256, unused"})
+    @CsvSource({"48, control", "32, control", "8, log append time", "64, delete horizon", "256, unused"})
     void refusesFlags(short flag, String message) {
         assertRefused(
                 editBatch(CompressionType.NONE, batch -> batch.putShort(21, flag)), Errors.INVALID_RECORD, message);

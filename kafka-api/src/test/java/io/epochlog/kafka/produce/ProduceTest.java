@@ -63,7 +63,12 @@ class ProduceTest {
                 "TOO_LARGE",
                 "UNSPLITTABLE",
                 "TIMESTAMP_AHEAD",
-                "CONFLICT"
+                "MISSING_KEY",
+                "TIMESTAMP_BEHIND",
+                "RECORD_TOO_LARGE",
+                "CONFLICT",
+                "NO_TRANSACTION",
+                "UNKNOWN_PRODUCER"
             },
             mode = EnumSource.Mode.EXCLUDE)
     void mapsTransientStatusToUnchangedRetry(AppendResult.Status status) {
@@ -163,9 +168,13 @@ class ProduceTest {
         client.sendRequest(
                 Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 10)).setAcks((short) 2));
         assertError(client.receiveProduceResult(), Errors.INVALID_REQUIRED_ACKS);
-        client.sendRequest(
-                Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 10)).setTransactionalId("billing"));
-        assertError(client.receiveProduceResult(), Errors.INVALID_RECORD);
+        assertError(
+                client.produceBatch(
+                        topic,
+                        0,
+                        MemoryRecords.withTransactionalRecords(
+                                Compression.NONE, 7, (short) 0, 0, new SimpleRecord(new byte[1]))),
+                Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
         assertThat(cluster.findLog(topic, 0, 1).getLogEndOffset()).isZero();
         assertThat(cluster.findLog(internalTopic, 0, 1).getLogEndOffset()).isZero();
     }
@@ -199,18 +208,14 @@ class ProduceTest {
     }
 
     @Test
-    void assignsDistinctProducerIdsAndRefusesTransactions() {
+    void assignsDistinctProducerIds() {
         IntStream.range(0, 5)
                 .forEach(_ -> client.sendRequest(new InitProducerIdRequestData().setTransactionalId(null)));
         assertThat(IntStream.range(0, 5)
                         .mapToLong(_ -> client.receiveResponse(InitProducerIdResponseData.class)
                                 .producerId()))
                 .containsExactly(1100L, 1101L, 1400L, 1401L, 1500L);
-        assertThat(client.callApi(
-                                new InitProducerIdRequestData().setTransactionalId("billing"),
-                                InitProducerIdResponseData.class)
-                        .errorCode())
-                .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+
         cluster.getBroker(2).channel().disconnect();
         assertThat(IntStream.range(0, 2)
                         .mapToLong(_ -> cluster.connectClient(2)

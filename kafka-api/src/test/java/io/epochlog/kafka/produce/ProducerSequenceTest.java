@@ -9,8 +9,11 @@ import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -76,6 +79,32 @@ class ProducerSequenceTest {
             assertThat(produceBatch(corrupt)).isEqualTo("CORRUPT_MESSAGE");
             assertResult(0, 1, "b", RETRY);
         }
+    }
+
+    /** librdkafka resends all its unacknowledged batches together, and a success acknowledges the earlier ones too. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void acknowledgesPipelinedBatchOnlyIfItsPredecessorsAreStored(int seed) {
+        Random random = new Random(seed);
+        String values = "abcdefghijklmnopqrstuvwxyz".repeat(20);
+        int acknowledgedCount = 0;
+        for (int round = 0; round < 100; round++) {
+            int firstSequence = acknowledgedCount;
+            int endSequence = firstSequence + random.nextInt(2, 6);
+            for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+                sendDuringRandomFault(createBatch(1, sequence, values.substring(sequence, sequence + 1)), random);
+            }
+            for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+                String result = receiveResult();
+                if (result.equals("" + sequence)) {
+                    acknowledgedCount = sequence + 1;
+                } else {
+                    assertThat(result).isIn(RETRY, UNDECIDED, "CORRUPT_MESSAGE");
+                }
+            }
+        }
+        assertThat(acknowledgedCount).isGreaterThan(20);
+        assertThat(readValues()).startsWith(values.substring(0, acknowledgedCount));
     }
 
     @Test
@@ -313,6 +342,26 @@ class ProducerSequenceTest {
         assertResult(10, 0, "a", "" + getLog().getLogEndOffset());
     }
 
+    @ParameterizedTest(name = "segmentDropped={0}")
+    @ValueSource(booleans = {false, true})
+    void appendsBatchOfHigherEpochThatIsNewerThanTheDeletedRecords(boolean segmentDropped) {
+        assertResult(0, 0, "a", "0");
+        cluster.connectClient(leaderId)
+                .produceRecords(topic, 0, otherSequence, ++otherSequence, StorageSettings.TINY.chunkBytes());
+        // A later chunk of the same segment has a higher timestamp than the new batch.
+        SimpleRecord laterRecord = new SimpleRecord(timestampMs + (segmentDropped ? 0 : 120_000), new byte[1]);
+        assertThat(produceBatch(MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, PRODUCER_ID + 1, (short) 0, 0, laterRecord)))
+                .isEqualTo("2");
+        appendOtherRecords(100);
+        getLog().advanceLogStart(segmentDropped ? getLog().getHighWatermark() : 1);
+        appendOtherRecords(100);
+
+        assertResult(1, 0, "a", FAIL);
+        timestampMs += 60_000;
+        assertResult(2, 0, "b", "" + getLog().getLogEndOffset());
+    }
+
     @Test
     void failsDelayedCopyOfRenumberedBatchAfterTheLastBoundedFailure() {
         assertResult(0, 0, "a", "0");
@@ -518,6 +567,18 @@ class ProducerSequenceTest {
 
     private void sendBatch(int epoch, int firstSequence, String values) {
         client.sendRequest(Requests.createProduce(topic, 0, createBatch(epoch, firstSequence, values)));
+    }
+
+    private void sendDuringRandomFault(MemoryRecords batch, Random random) {
+        if (random.nextInt(4) == 0) {
+            batch.buffer().put(62, (byte) 9);
+        }
+        List<Integer> pausedIds = random.nextInt(4) == 0 ? List.of(2, 3) : List.of();
+        pausedIds.forEach(brokerId -> cluster.simulation.getNode(brokerId).pause());
+        cluster.simulation.runForMs(random.nextInt(2_000));
+        client.sendRequest(Requests.createProduce(topic, 0, batch));
+        cluster.simulation.runForMs(random.nextInt(2_000));
+        pausedIds.forEach(brokerId -> cluster.simulation.getNode(brokerId).resume());
     }
 
     /** Returns the offset, or the name of the error. */

@@ -20,12 +20,15 @@ import io.epochlog.metadata.Topic;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -42,6 +45,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,13 +55,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AuthorizationTest {
     private static final String ALICE = "User:CN=alice";
     private static final String NAME = "events";
-    private static final String AUTHORIZATION_ERROR = "(?s).*errorCode=(29|30|31)\\b.*";
+    private static final String AUTHORIZATION_ERROR = "(?s).*[eE]rrorCode=(29|30|31|53)\\b.*";
     private static final Set<ApiKeys> UNRESTRICTED_APIS = Set.of(
             ApiKeys.API_VERSIONS,
             ApiKeys.SASL_HANDSHAKE,
             ApiKeys.SASL_AUTHENTICATE,
             ApiKeys.DESCRIBE_CLUSTER,
-            ApiKeys.LIST_GROUPS);
+            ApiKeys.LIST_GROUPS,
+            ApiKeys.LIST_TRANSACTIONS);
 
     private final TestCluster cluster = new TestCluster(KafkaApiSettings.DEFAULTS.withSecurity(
             new SecuritySettings(true, List.of(), Set.of("User:CN=admin"), Map.of())));
@@ -85,9 +90,27 @@ class AuthorizationTest {
     }
 
     @Test
+    void reportsOnlyOperationsThatAclsAllow() {
+        addAcl(createAcl(ResourceType.TOPIC, NAME, AclOperation.READ));
+        alice.sendRequest(
+                new MetadataRequestData()
+                        .setTopics(null)
+                        .setIncludeTopicAuthorizedOperations(true)
+                        .setIncludeClusterAuthorizedOperations(true),
+                (short) 10);
+
+        MetadataResponseData response = alice.receiveResponse(MetadataResponseData.class);
+
+        assertThat(response.topics().find(NAME).topicAuthorizedOperations())
+                .isEqualTo(1 << AclOperation.READ.code() | 1 << AclOperation.DESCRIBE.code());
+        assertThat(response.clusterAuthorizedOperations()).isZero();
+    }
+
+    @Test
     void closesConnectionForEveryApiBeforeAuthentication() {
         for (ApiKeys apiKey : Stream.concat(
-                        listRestrictedApis().stream(), Stream.of(ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS))
+                        listRestrictedApis().stream(),
+                        Stream.of(ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS, ApiKeys.LIST_TRANSACTIONS))
                 .toList()) {
             TestClient anonymous = cluster.connectClient(1);
             anonymous.sendRequest(SampleRequests.createRequest(apiKey, apiKey.latestVersion(false), topic));
@@ -126,6 +149,12 @@ class AuthorizationTest {
         "DESCRIBE_GROUPS, GROUP:DESCRIBE",
         "CONSUMER_GROUP_DESCRIBE, GROUP:DESCRIBE",
         "DELETE_GROUPS, GROUP:DELETE",
+        "ADD_OFFSETS_TO_TXN, TRANSACTIONAL_ID:WRITE GROUP:READ",
+        "END_TXN, TRANSACTIONAL_ID:WRITE",
+        "TXN_OFFSET_COMMIT, TRANSACTIONAL_ID:WRITE GROUP:READ TOPIC:READ",
+        "DESCRIBE_TRANSACTIONS, TRANSACTIONAL_ID:DESCRIBE",
+        "DESCRIBE_PRODUCERS, TOPIC:READ",
+        "WRITE_TXN_MARKERS, CLUSTER:ALTER",
         "CREATE_ACLS, CLUSTER:ALTER",
         "DELETE_ACLS, CLUSTER:ALTER",
         "DESCRIBE_ACLS, CLUSTER:DESCRIBE",
@@ -139,6 +168,31 @@ class AuthorizationTest {
         "LIST_PARTITION_REASSIGNMENTS, CLUSTER:DESCRIBE"
     })
     void requiresExactlyTheDocumentedAcls(ApiKeys apiKey, String grants) {
+        checkRequiredAcls(() -> callSample(apiKey), grants);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FIND_COORDINATOR, 3, TRANSACTIONAL_ID:DESCRIBE",
+        "FIND_COORDINATOR, 6, TRANSACTIONAL_ID:DESCRIBE",
+        "INIT_PRODUCER_ID, 5, TRANSACTIONAL_ID:WRITE",
+        "ADD_PARTITIONS_TO_TXN, 3, TRANSACTIONAL_ID:WRITE TOPIC:WRITE",
+        "PRODUCE, 7, TRANSACTIONAL_ID:WRITE TOPIC:WRITE",
+        "PRODUCE, 13, TRANSACTIONAL_ID:WRITE TOPIC:WRITE"
+    })
+    void transactionalFormRequiresAclOfItsId(ApiKeys apiKey, short version, String grants) {
+        ApiMessage sample = SampleRequests.createRequest(apiKey, version, topic);
+        ApiMessage request = switch (sample) {
+            case FindCoordinatorRequestData data ->
+                data.setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id());
+            case InitProducerIdRequestData data -> data.setTransactionalId(NAME);
+            case ProduceRequestData data -> data.setTransactionalId(NAME);
+            default -> sample;
+        };
+        checkRequiredAcls(() -> callApi(request, version), grants);
+    }
+
+    private void checkRequiredAcls(Supplier<String> call, String grants) {
         List<Acl> acls = Stream.of(grants.split(" ", -1))
                 .map(grant -> grant.split(":", -1))
                 .map(parts -> createAcl(
@@ -150,10 +204,10 @@ class AuthorizationTest {
         for (Acl acl : acls) {
             cluster.controller.commitRecords(List.of(new MetadataRecord.RemoveAcl(acl)));
             cluster.simulation.runForMs(10);
-            assertThat(callSample(apiKey)).matches(AUTHORIZATION_ERROR);
+            assertThat(call.get()).matches(AUTHORIZATION_ERROR);
             addAcl(acl);
         }
-        assertThat(callSample(apiKey)).doesNotMatch(AUTHORIZATION_ERROR);
+        assertThat(call.get()).doesNotMatch(AUTHORIZATION_ERROR);
     }
 
     @Test
@@ -250,12 +304,12 @@ class AuthorizationTest {
     void quarantineNeedsAlterOnTheCluster() {
         OperatorRequest listing = new OperatorRequest.ListQuarantineFiles();
         OperatorRequest read = new OperatorRequest.ReadQuarantineFile("absent.batches", 0);
-        assertThat(alice.callOperator(new OperatorRequest.DescribeGaps(NAME)).toString())
+        assertThat(alice.callOperator(new OperatorRequest.DescribeTopic(NAME)).toString())
                 .contains("denied DESCRIBE on CLUSTER");
         addAcl(createAcl(ResourceType.CLUSTER, Permissions.CLUSTER_NAME, AclOperation.DESCRIBE));
         addAcl(createAcl(ResourceType.TOPIC, NAME, AclOperation.READ));
-        assertThat(alice.callOperator(new OperatorRequest.DescribeGaps(NAME)))
-                .isInstanceOf(OperatorResponse.TopicGaps.class);
+        assertThat(alice.callOperator(new OperatorRequest.DescribeTopic(NAME)))
+                .isInstanceOf(OperatorResponse.TopicState.class);
         assertThat(List.of(listing, read))
                 .allSatisfy(request ->
                         assertThat(alice.callOperator(request).toString()).contains("denied ALTER on CLUSTER"));
@@ -323,8 +377,13 @@ class AuthorizationTest {
     }
 
     private String callSample(ApiKeys apiKey) {
-        alice.sendRequest(SampleRequests.createRequest(apiKey, apiKey.latestVersion(false), topic));
-        answerGroupRequests(apiKey.messageType.newResponse());
+        short version = apiKey.latestVersion(false);
+        return callApi(SampleRequests.createRequest(apiKey, version, topic), version);
+    }
+
+    private String callApi(ApiMessage request, short version) {
+        alice.sendRequest(request, version);
+        answerGroupRequests(ApiKeys.forId(request.apiKey()).messageType.newResponse());
         return alice.receiveResponse(ApiMessage.class).toString();
     }
 

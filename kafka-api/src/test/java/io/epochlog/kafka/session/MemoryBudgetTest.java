@@ -75,6 +75,24 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void suspendedRequestFreesItsMemoryAtOnceAndResumesBeforeNewOnes() {
+        TestClient distant = announceRequest();
+        TestClient frozen = announceRequest();
+        TestClient last = announceRequest();
+        distant.suspendLargeRequest();
+        distant.announceLargeRequest(10 * MIB, true, () -> admittedClients.add(distant));
+        cluster.simulation.runForMs(5);
+        assertThat(admittedClients).containsExactly(distant, frozen);
+
+        frozen.suspendLargeRequest();
+        cluster.simulation.runForMs(5);
+        assertThat(admittedClients).containsExactly(distant, frozen, distant);
+
+        distant.produceRecords(topic, 0, 0, 1, 10);
+        assertThat(admittedClients).containsExactly(distant, frozen, distant, last);
+    }
+
+    @Test
     void smallRequestsDoNotStarveLargeOnes() {
         cluster.partitionBroker(1);
         for (int sequence = 0; sequence < 200; sequence++) {
@@ -124,7 +142,7 @@ class MemoryBudgetTest {
     /** Two such requests exceed the share of large ones. */
     private TestClient announceRequest() {
         TestClient client = cluster.connectClient(1);
-        client.announceLargeRequest(10 * MIB, () -> admittedClients.add(client));
+        client.announceLargeRequest(10 * MIB, false, () -> admittedClients.add(client));
         return client;
     }
 }

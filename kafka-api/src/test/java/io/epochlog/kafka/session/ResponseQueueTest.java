@@ -11,10 +11,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Consumers fetch again as soon as they have a response, and the transport takes one response at a time. */
 class ResponseQueueTest {
@@ -45,6 +48,19 @@ class ResponseQueueTest {
     }
 
     @Test
+    void largeResponsesBypassALongQueueButTakeABoundedShare() {
+        startConsumer("hot", LARGE_PARTITION);
+        for (int index = 0; index < 200; index++) {
+            startConsumer("small", SMALL_PARTITION);
+        }
+        resumeTransport(150);
+        // The first interval of 64 writes includes the two Produce responses.
+        assertThat(IntStream.range(0, 150)
+                        .filter(index -> servedConsumers.get(index).equals("hot")))
+                .containsExactly(0, 62, 127);
+    }
+
+    @Test
     void newRequestDoesNotOvertakeWaitingOne() {
         startConsumer("waiting", SMALL_PARTITION);
         transportBehind = false;
@@ -72,6 +88,55 @@ class ResponseQueueTest {
         FetchResponseData.PartitionData result = consumer.receiveFetchResults().getFirst();
         assertThat(result.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         assertThat(Requests.listOffsets(result)).isEmpty();
+    }
+
+    @Test
+    void openLoopProducerYieldsUntilItsResponseIsOverdue() {
+        TestClient producer = connectProducer(100);
+        for (int index = 0; index < 40; index++) {
+            startConsumer("other", SMALL_PARTITION);
+        }
+        sendBatches(producer, 1);
+        startConsumer("early", SMALL_PARTITION);
+        cluster.simulation.runForMs(300);
+        resumeTransport(1);
+        startConsumer("late", SMALL_PARTITION);
+        resumeTransport(43);
+        assertThat(servedConsumers)
+                .filteredOn(name -> !name.equals("other"))
+                .containsExactly("early", "producer", "late");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "100, 4"})
+    void producerThatWaitsOrFillsItsWindowDoesNotYield(int silenceMs, int batchCount) {
+        TestClient producer = connectProducer(silenceMs);
+        sendBatches(producer, batchCount);
+        startConsumer("later", SMALL_PARTITION);
+        resumeTransport(2);
+        assertThat(servedConsumers.getFirst()).isEqualTo("producer");
+    }
+
+    /** Returns a producer whose last response was {@code silenceMs} ago. */
+    private TestClient connectProducer(int silenceMs) {
+        cluster.setSaturated(1, true);
+        TestClient producer = cluster.connectClient(1);
+        producer.produceRecords(topic, SMALL_PARTITION, 1, 2, 10);
+        cluster.simulation.runForMs(silenceMs);
+        producer.transportBehind = retryTask -> transportBehind && retryTasks.add(retryTask);
+        producer.responseListener = () -> {
+            servedConsumers.add("producer");
+            transportBehind = true;
+        };
+        return producer;
+    }
+
+    private void sendBatches(TestClient producer, int batchCount) {
+        for (int index = 0; index < batchCount; index++) {
+            producer.sendRequest(
+                    Requests.createProduce(topic, SMALL_PARTITION, Requests.createBatch(2 + index, 1, 10)));
+        }
+        cluster.simulation.runForMs(100);
     }
 
     private TestClient startConsumer(String name, int partitionIndex) {

@@ -155,7 +155,7 @@ class SessionTest {
         assertThat(response.apiKeys())
                 .extracting(ApiVersion::apiKey)
                 .contains(ApiKeys.API_VERSIONS.id)
-                .doesNotContain(OperatorProtocol.API_KEY, ApiKeys.END_TXN.id);
+                .doesNotContain(OperatorProtocol.API_KEY, ApiKeys.SHARE_FETCH.id);
     }
 
     @Test

@@ -26,6 +26,12 @@ public interface ControllerChannel {
     /** Sends {@code report} once. It is dropped if disconnected, or below feature version 2. */
     default void sendFollowerReport(FollowerReport report) {}
 
+    /** Tells the controller that this broker is copying its replicas now, and has no capacity for leadership. It may be lost. */
+    default void reportRebuild() {}
+
+    /** Like {@link #sendFollowerReport}. */
+    default void sendLoadReport(LoadReport report) {}
+
     /**
      * Sends a request, resending it across controller failovers until {@code timeoutMs} has passed. The callback runs
      * exactly once and, unless the request timed out, only after the image reflects the reply.

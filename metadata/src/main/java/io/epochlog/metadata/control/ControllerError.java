@@ -19,5 +19,6 @@ public enum ControllerError {
     NO_ELIGIBLE_LEADER,
     NO_REASSIGNMENT_IN_PROGRESS,
     /** The request names a leader epoch that has ended. */
-    STALE_EPOCH
+    STALE_EPOCH,
+    PROTECTED
 }

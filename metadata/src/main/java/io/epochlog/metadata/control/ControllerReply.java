@@ -47,7 +47,8 @@ public sealed interface ControllerReply {
             List<Integer> diskFullBrokerIds,
             long metadataIndex,
             int recoveryCount,
-            List<RecoveryStatus> recoveries)
+            List<RecoveryStatus> recoveries,
+            @Since(2) boolean balancingLoad)
             implements ControllerReply {}
 
     /**

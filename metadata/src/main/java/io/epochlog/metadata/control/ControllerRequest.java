@@ -4,6 +4,7 @@ import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.QuotaEntity;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
@@ -119,7 +120,16 @@ public sealed interface ControllerRequest {
 
     /** Raises {@code minLogStartOffset} to {@code offset}, which the leader of {@code epoch} has committed. */
     @WireTag(43)
-    record DeleteRecords(PartitionId partitionId, int epoch, long offset) implements ControllerRequest {}
+    record DeleteRecords(
+            PartitionId partitionId,
+            int epoch,
+            long offset,
+            @Since(2) List<String> releasingGroupIds) implements ControllerRequest {
+        /** For a topic that no group protects. */
+        public DeleteRecords(PartitionId partitionId, int epoch, long offset) {
+            this(partitionId, epoch, offset, List.of());
+        }
+    }
 
     /** Raises the feature version to the controller's latest, if every node supports it. */
     @WireTag(50)
@@ -140,4 +150,21 @@ public sealed interface ControllerRequest {
     @WireTag(100)
     @Since(2)
     record RestoreLineages(Map<PartitionId, List<LineageEntry>> entriesByPartition) implements ControllerRequest {}
+
+    /** Changes the cluster-wide defaults, also for the existing topics that do not override them. */
+    @WireTag(440)
+    @Since(2)
+    record AlterClusterSettings(Map<String, String> settings, List<String> resetKeys, boolean validateOnly)
+            implements ControllerRequest {}
+
+    /** R11: starts or ends the protection of a group's unread records in a topic. */
+    @WireTag(441)
+    @Since(2)
+    record SetProtection(UUID topicId, String groupId, boolean enabled) implements ControllerRequest {}
+
+    /** See {@link io.epochlog.metadata.MetadataRecord.PutQuotas}. Other keys keep their values. */
+    @WireTag(460)
+    @Since(2)
+    record AlterQuotas(QuotaEntity entity, Map<String, String> values, List<String> removedKeys)
+            implements ControllerRequest {}
 }

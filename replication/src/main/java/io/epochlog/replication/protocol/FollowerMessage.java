@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.storage.CompactionState;
 import java.util.List;
 
 /**
@@ -51,6 +52,16 @@ public sealed interface FollowerMessage {
     @WireTag(170)
     @Since(2)
     record Receiving() implements FollowerMessage {}
+
+    /** The follower has had no spare CPU time since its start, and should join no ISR that can do without it. Once a tick. */
+    @WireTag(380)
+    @Since(2)
+    record WarmingUp() implements FollowerMessage {}
+
+    /** The follower's durable compaction state, after each change of its own or the leader's. */
+    @WireTag(402)
+    @Since(2)
+    record CompactionReport(int handle, CompactionState state) implements FollowerMessage {}
 
     /** The follower has left the handle's epoch; the highest that it knows is {@code knownEpoch}. */
     record Departure(int handle, int knownEpoch) {}

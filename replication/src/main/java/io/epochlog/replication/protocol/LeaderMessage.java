@@ -4,6 +4,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.storage.CompactionState;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -61,6 +62,11 @@ public sealed interface LeaderMessage {
     @WireTag(170)
     @Since(2)
     record BatchPart(PartitionData data, int position, int batchBytes) implements LeaderMessage {}
+
+    /** Precedes the batches that it describes. A read can predate the cleaned offset of any but the first of a fetch. */
+    @WireTag(401)
+    @Since(2)
+    record Compaction(int handle, CompactionState state) implements LeaderMessage {}
 
     /** For each epoch of a lookup, in order: the leader's largest epoch that is not above it, and where that ends. */
     record EpochAnswer(int handle, List<LogPosition> epochEnds) {}

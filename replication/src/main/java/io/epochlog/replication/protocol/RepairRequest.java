@@ -3,6 +3,7 @@ package io.epochlog.replication.protocol;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.storage.DigestRequest;
 import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.RangeRequest;
 
@@ -18,4 +19,10 @@ public sealed interface RepairRequest {
 
     @WireTag(200)
     record ReadProducerBlocks(ProducerBlocksRequest request) implements RepairRequest {}
+
+    @WireTag(361)
+    record ReadDigest(DigestRequest request) implements RepairRequest {}
+
+    @WireTag(362)
+    record ReadEpochHistory(PartitionId partitionId) implements RepairRequest {}
 }

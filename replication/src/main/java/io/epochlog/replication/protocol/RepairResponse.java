@@ -1,18 +1,23 @@
 package io.epochlog.replication.protocol;
 
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.RangeCopy;
+import io.epochlog.storage.RangeDigest;
 import io.epochlog.storage.SnapshotCopy;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link RepairRequest}. All components are null if the replica cannot answer now. */
 public record RepairResponse(
         @Nullable RangeCopy range,
         @Nullable SnapshotCopy snapshot,
-        @Nullable ByteBuffer producerBlocks) {
+        @Nullable ByteBuffer producerBlocks,
+        @Nullable RangeDigest digest,
+        @Nullable List<EpochEntry> epochHistory) {
     public static final Codec<RepairResponse> CODEC = Codec.deriveFrom(RepairResponse.class);
-    public static final RepairResponse EMPTY = new RepairResponse(null, null, null);
+    public static final RepairResponse EMPTY = new RepairResponse(null, null, null, null, null);
 
     /** A response is sent in parts, because it can exceed the size limit of a message. An empty part is a heartbeat. */
     public record Part(ByteBuffer bytes, boolean last) {

@@ -5,6 +5,7 @@ import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
+import io.epochlog.storage.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class ReusableResponse {
     /** The entries from {@code entryCount} on are empty, and kept for reuse. */
     private final List<PartitionEntry> entries = new ArrayList<>();
 
+    private final List<ReadResult> reads = new ArrayList<>();
     private int entryCount;
     private long liveBytes;
     private long catchUpBytes;
@@ -60,6 +62,11 @@ public final class ReusableResponse {
         return entry;
     }
 
+    /** Has {@link #clearContent} release {@code read}, to whose batches the entries so far may refer. */
+    public void releaseOnClear(ReadResult read) {
+        reads.add(read);
+    }
+
     public void setCounters(long newLiveBytes, long newCatchUpBytes, long newProbeSequence) {
         liveBytes = newLiveBytes;
         catchUpBytes = newCatchUpBytes;
@@ -69,6 +76,9 @@ public final class ReusableResponse {
     /** Removes the answers and entries, and with them all references to logs and buffers. */
     public void clearContent() {
         answers.clear();
+        while (!reads.isEmpty()) {
+            reads.removeLast().releaseBuffer();
+        }
         while (entryCount > 0) {
             entries.get(--entryCount).clearContent();
         }

@@ -32,14 +32,20 @@ public interface Codec<T> {
     /** Writes {@code values} like a {@code List} component. */
     default void writeList(WireWriter writer, Collection<? extends T> values) {
         writer.writeLong(values.size());
-        for (T value : values) {
-            write(writer, value);
+        if (!values.isEmpty()) {
+            for (T value : values) {
+                write(writer, value);
+            }
         }
     }
 
     default List<T> readList(WireReader reader) {
+        int count = reader.readCount();
+        if (count == 0) {
+            return List.of();
+        }
         List<T> values = new ArrayList<>();
-        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+        while (values.size() < count) {
             values.add(read(reader));
         }
         return List.copyOf(values);

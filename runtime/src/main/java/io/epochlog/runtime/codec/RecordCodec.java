@@ -1,5 +1,8 @@
 package io.epochlog.runtime.codec;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -43,35 +46,50 @@ final class RecordCodec implements Codec<Object> {
     }
 
     private static Component createComponent(RecordComponent declared) {
-        Method accessor = declared.getAccessor();
-        accessor.setAccessible(true);
         boolean nullable = declared.getAnnotatedType().isAnnotationPresent(Nullable.class);
         int firstVersion = DerivedCodecs.getFirstVersion(declared);
         Object defaultValue = nullable ? null : DEFAULT_VALUES.get(declared.getType());
         if (firstVersion > FIRST_VERSION && !nullable && defaultValue == null) {
             throw new IllegalArgumentException("component=" + declared + " has @Since, so it must be @Nullable");
         }
+        boolean integral = declared.getType() == int.class || declared.getType() == long.class;
         return new Component(
-                accessor, DerivedCodecs.deriveCodec(declared.getGenericType()), nullable, firstVersion, defaultValue);
+                createAccessor(declared, integral ? long.class : Object.class),
+                integral,
+                DerivedCodecs.deriveCodec(declared.getGenericType()),
+                nullable,
+                firstVersion,
+                defaultValue);
+    }
+
+    /** Unlike reflection, a handle needs no argument array and no boxing. A checkpoint encodes a hundred numbers per log. */
+    private static MethodHandle createAccessor(RecordComponent declared, Class<?> resultType) {
+        Method accessor = declared.getAccessor();
+        accessor.setAccessible(true);
+        try {
+            return MethodHandles.lookup().unreflect(accessor).asType(MethodType.methodType(resultType, Object.class));
+        } catch (IllegalAccessException e) {
+            throw new IllegalArgumentException("cannot access component=" + declared, e);
+        }
     }
 
     @Override
     public void write(WireWriter writer, Object value) {
-        try {
-            for (Component component : components) {
-                if (component.firstVersion() > writer.getVersion()) {
-                    continue;
-                }
-                Object componentValue = component.accessor().invoke(value);
-                if (component.nullable()) {
-                    writer.writeBoolean(componentValue != null);
-                }
-                if (componentValue != null || !component.nullable()) {
-                    component.codec().write(writer, Objects.requireNonNull(componentValue));
-                }
+        for (Component component : components) {
+            if (component.firstVersion() > writer.getVersion()) {
+                continue;
             }
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot read the components of " + constructor.getName(), e);
+            if (component.integral()) {
+                writer.writeLong(component.readNumber(value));
+                continue;
+            }
+            Object componentValue = component.readObject(value);
+            if (component.nullable()) {
+                writer.writeBoolean(componentValue != null);
+            }
+            if (componentValue != null || !component.nullable()) {
+                component.codec().write(writer, Objects.requireNonNull(componentValue));
+            }
         }
     }
 
@@ -95,9 +113,27 @@ final class RecordCodec implements Codec<Object> {
     }
 
     private record Component(
-            Method accessor,
+            MethodHandle accessor,
+            boolean integral,
             Codec<Object> codec,
             boolean nullable,
             int firstVersion,
-            @Nullable Object defaultValue) {}
+            @Nullable Object defaultValue) {
+        long readNumber(Object value) {
+            try {
+                return (long) accessor.invokeExact(value);
+            } catch (Throwable e) {
+                throw new IllegalStateException("cannot read a component of " + value.getClass(), e);
+            }
+        }
+
+        @Nullable
+        Object readObject(Object value) {
+            try {
+                return (Object) accessor.invokeExact(value);
+            } catch (Throwable e) {
+                throw new IllegalStateException("cannot read a component of " + value.getClass(), e);
+            }
+        }
+    }
 }

@@ -44,6 +44,9 @@ public interface Disk {
     /** Atomically renames a file, replacing {@code target}. */
     void rename(String source, String target) throws IOException;
 
+    /** Gives the file {@code source} the second name {@code target}, which does not exist. */
+    void createLink(String source, String target) throws IOException;
+
     /** Deletes a file or an empty directory, if present. */
     void delete(String path) throws IOException;
 
@@ -53,15 +56,29 @@ public interface Disk {
      */
     void discardRange(String path, long position, long length);
 
-    /** Allocates a range of a file, which grows with zeros as needed. Like {@link #discardRange}, it is only a hint. */
-    void allocateRange(String path, long position, long length);
-
     /** Returns how many files a caller may keep open only to avoid opening them again. */
     int getMaxIdleFileCount();
 
     long getUsableBytes() throws IOException;
 
     long getTotalBytes() throws IOException;
+
+    /**
+     * Performs {@code writes}, which do not overlap, in any order. Their files come from {@link #openDirect}, and no other
+     * thread uses them meanwhile. After a failure, any part of them may have happened.
+     */
+    default void writeFiles(List<FileWrite> writes) throws IOException {
+        for (FileWrite write : writes) {
+            write.file().write(write.source(), write.position());
+        }
+    }
+
+    /** Syncs {@code files} in any order. They are as for {@link #writeFiles}. A failure counts for all of them. */
+    default void syncFiles(List<DiskFile> files) throws IOException {
+        for (DiskFile file : files) {
+            file.sync();
+        }
+    }
 
     /** Returns the content of a file that exists. */
     default ByteBuffer readFile(String path) throws IOException {

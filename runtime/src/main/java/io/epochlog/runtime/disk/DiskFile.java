@@ -14,6 +14,9 @@ public interface DiskFile extends Closeable {
 
     long getSize() throws IOException;
 
+    /** Allocates a range, for which the file grows with zeros. It is only a hint, so a failure has no effect. */
+    default void allocateRange(long position, long length) throws IOException {}
+
     /** Shortens the file to {@code sizeBytes}, if it is longer. */
     void truncate(long sizeBytes) throws IOException;
 

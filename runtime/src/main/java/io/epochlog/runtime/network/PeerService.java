@@ -13,5 +13,9 @@ public enum PeerService {
     /** The command {@code cluster recover}, in the name of a controller, to any node. */
     RECOVERY,
     /** Any replica to any other: copies of damaged ranges. */
-    REPAIR
+    REPAIR,
+    /** Broker to broker: the requests between transaction coordinators and partition leaders. */
+    TRANSACTION,
+    /** Broker to broker: the requests between group coordinators and the leaders that expire records. */
+    RETENTION
 }

@@ -24,6 +24,12 @@ final class ClientLoop {
     private static final int MAX_IN_PLACE_BYTES = 64 * 1024;
     private static final long MAX_SWEEP_INTERVAL_MS = 1000;
 
+    /** The extra {@link HandOff} cost of a request that is not handled in place, such as Metadata. */
+    private static final int DECODED_REQUEST_COST = 3;
+
+    /** Longer than the round trip to any live client. */
+    private static final long RESUMED_REQUEST_WINDOW_MS = 1000;
+
     private final IoLoop loop;
     private final ClientLimits limits;
     private final long maxBufferedBytes;
@@ -33,10 +39,13 @@ final class ClientLoop {
     private final @Nullable HandOff fromStateLoop;
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private final ResponseSender responseSender;
+    private final ReadySockets readySockets;
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(Sockets.MAX_READ_BYTES);
-    private final ByteBuffer requestBuffer;
+    private final ByteBuffer requestBuffer = ByteBuffer.allocate(MAX_IN_PLACE_BYTES);
+    private final @Nullable RequestForwarder requestForwarder;
     private long bufferedBytes;
     private volatile boolean congested;
+    private long resumedRequestMs = Long.MIN_VALUE;
 
     ClientLoop(
             IoLoop loop,
@@ -52,11 +61,12 @@ final class ClientLoop {
         this.rejections = rejections;
         // One request of the largest size must fit, however many loops share the limit.
         maxBufferedBytes = Math.max(limits.maxBufferedBytes() / loopCount, 2L * limits.maxRequestBytes());
+        readySockets = new ReadySockets(loop);
         boolean shared = loop.equals(stateLoop);
         toStateLoop = shared ? null : new HandOff(loop, stateLoop);
         fromStateLoop = shared ? null : new HandOff(stateLoop, loop);
         responseSender = new ResponseSender(stateLoop, fromStateLoop);
-        requestBuffer = ByteBuffer.allocate(shared ? MAX_IN_PLACE_BYTES : 0);
+        requestForwarder = toStateLoop == null ? null : new RequestForwarder(toStateLoop);
         long sweepIntervalMs = Math.min(MAX_SWEEP_INTERVAL_MS, limits.transferTimeoutMs());
         loop.execute(() -> loop.repeatEveryMs(sweepIntervalMs, this::closeExpiredSockets));
     }
@@ -70,9 +80,17 @@ final class ClientLoop {
         return responseSender;
     }
 
-    /** Returns the heap buffer in which requests are handled in place. On a network thread it has no capacity. */
+    /** Returns the heap buffer in which requests are handled in place. */
     ByteBuffer getRequestBuffer() {
         return requestBuffer;
+    }
+
+    /** Passes {@code request} to its session without allocation. Returns false, with no effect, if it has to be decoded. */
+    boolean tryDispatchInPlace(SessionLink link, ByteBuffer request) {
+        return request.remaining() <= MAX_IN_PLACE_BYTES
+                && (requestForwarder == null
+                        ? link.getSession().tryHandleInPlace(request)
+                        : requestForwarder.tryForwardRequest(link.getSession(), request));
     }
 
     /** Returns {@code request}, or a copy if it lies in the {@link #getRequestBuffer request buffer}. */
@@ -87,8 +105,12 @@ final class ClientLoop {
     SocketIo createSocketIo(Channel channel, SocketIo.Listener listener) {
         return channel instanceof EpollSocketChannel epollChannel
                         && channel.pipeline().first() == null
-                ? new EpollSocketIo(loop, (Socket) epollChannel.fd(), readBuffer, listener)
+                ? new EpollSocketIo(loop, readySockets, (Socket) epollChannel.fd(), readBuffer, listener)
                 : new ChannelSocketIo(loop, channel, listener);
+    }
+
+    boolean isStateLoop() {
+        return toStateLoop == null;
     }
 
     ClientLimits getLimits() {
@@ -101,6 +123,14 @@ final class ClientLoop {
             loop.runGuarded(task);
         } else {
             toStateLoop.submitTask(task);
+        }
+    }
+
+    /** Like {@link #runOnStateLoop}, for the task of a decoded request, which holds {@code sizeBytes} of memory. */
+    void runRequestOnStateLoop(Runnable task, int sizeBytes) {
+        runOnStateLoop(task);
+        if (toStateLoop != null) {
+            toStateLoop.addCost(DECODED_REQUEST_COST + sizeBytes / HandOff.BYTES_PER_COST_UNIT);
         }
     }
 
@@ -141,6 +171,18 @@ final class ClientLoop {
         if (congested != bufferedBytes > maxBufferedBytes / 3) {
             congested = !congested;
         }
+    }
+
+    void recordResumedRequest() {
+        resumedRequestMs = loop.getMonotonicMs();
+    }
+
+    /**
+     * Returns whether a stalled large request may pass its admission on. Distant clients stall once per round trip. While
+     * their incomplete requests accumulate, admitting further ones would exceed the limit and close live connections.
+     */
+    boolean canSuspendRequests() {
+        return !congested || resumedRequestMs < loop.getMonotonicMs() - RESUMED_REQUEST_WINDOW_MS;
     }
 
     /** Thread-safe. */

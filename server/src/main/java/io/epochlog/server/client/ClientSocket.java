@@ -1,5 +1,6 @@
 package io.epochlog.server.client;
 
+import io.epochlog.runtime.Timer;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.security.TlsContext;
@@ -8,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,8 @@ final class ClientSocket implements SocketIo.Listener {
     /** The heap that a queued request takes beyond its content. */
     private static final int REQUEST_OVERHEAD_BYTES = 96;
 
+    private static final long STALL_CHECK_INTERVAL_MS = 1;
+
     /** The state of the incomplete request. */
     private enum Admission {
         /** It is small, admitted, or absent. */
@@ -48,6 +52,13 @@ final class ClientSocket implements SocketIo.Listener {
     private final Queue<ByteBuffer> requests = new ArrayDeque<>(1);
     private final Runnable dispatchTask = this::dispatchQueuedRequests;
     private Admission admission = Admission.GRANTED;
+
+    /** Exists from the admission of a request to its last byte. */
+    private @Nullable Timer stallTimer;
+
+    /** Whether the incomplete request has lost its admission. */
+    private boolean stalled;
+
     private long queuedBytes;
     private long unsentBytes;
     private long accountedBytes;
@@ -90,20 +101,29 @@ final class ClientSocket implements SocketIo.Listener {
         return framer.getReadLimitBytes();
     }
 
+    /** A network thread leaves the session's cache lines to the state thread. */
+    @Override
+    public int prefetchState() {
+        return framer.getAnnouncedBytes()
+                + (int) queuedBytes
+                + (owner.isStateLoop() ? link.getSession().prefetchState() : 0);
+    }
+
     @Override
     public void handleInput(ByteBuffer input) {
         if (!authenticated) {
             updateAuthentication();
         }
-        loop.recordClientRead(input.remaining());
-        long nowNanos = loop.getMonotonicNanos();
+        long nowNanos = loop.beginEvent();
+        loop.getReadStatistics()
+                .recordRead(input.remaining(), TimeUnit.NANOSECONDS.toMillis(nowNanos) - inputProgressMs);
         boolean progressed = !framer.hasIncompleteRequest();
         boolean announced = framer.getAnnouncedBytes() > 0;
         int dispatchLimit = owner.canDispatchNow(nowNanos) ? MAX_REQUESTS_PER_TASK : 0;
         for (int count = 0; !closing && readPrefix(input); count++) {
             ByteBuffer request = framer.readRequest(input, owner.getRequestBuffer());
             if (request == null) {
-                if ((count > 0 || !announced)
+                if ((count > 0 || !announced || stalled)
                         && framer.getAnnouncedBytes() >= LARGE_REQUEST_BYTES
                         && admission == Admission.GRANTED) {
                     admission = Admission.NEEDED;
@@ -157,10 +177,14 @@ final class ClientSocket implements SocketIo.Listener {
         }
     }
 
+    int prefetchWrite() {
+        return (int) unsentBytes + io.prefetchWrite();
+    }
+
     void writeBytes(ByteBuffer bytes) {
         if (!closed) {
             if (unsentBytes == 0) {
-                outputProgressMs = loop.getMonotonicMs();
+                outputProgressMs = loop.getEventMs();
             }
             io.writeBytes(bytes);
         }
@@ -238,6 +262,11 @@ final class ClientSocket implements SocketIo.Listener {
 
     private void acceptRequest(ByteBuffer request, boolean withinBudget) {
         awaitingFirstRequest = false;
+        if (stallTimer != null) {
+            stallTimer.cancel();
+            stallTimer = null;
+            stalled = false;
+        }
         if (admission == Admission.NEEDED) {
             admission = Admission.GRANTED; // A read that was already in progress has completed the request.
         }
@@ -264,10 +293,10 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     private void dispatchRequest(ByteBuffer request) {
-        if (request.remaining() <= owner.getRequestBuffer().capacity()
-                && link.getSession().tryHandleInPlace(request)) {
+        if (owner.tryDispatchInPlace(link, request)) {
             return;
         }
+        int sizeBytes = request.remaining();
         Runnable task;
         try {
             task = link.getSession().decodeRequest(owner.detachRequest(request));
@@ -277,7 +306,7 @@ final class ClientSocket implements SocketIo.Listener {
             owner.rejectSocket(this, "cannot decode a request: " + failure);
             return;
         }
-        owner.runOnStateLoop(task);
+        owner.runRequestOnStateLoop(task, sizeBytes);
     }
 
     private boolean canDispatch() {
@@ -290,9 +319,33 @@ final class ClientSocket implements SocketIo.Listener {
         Runnable onAdmitted = () -> owner.runOnNetworkLoop(() -> {
             admission = Admission.GRANTED;
             loop.requestImmediatePoll();
+            if (queuedBytes == 0) {
+                // The first check can precede the next poll, so it only records the position.
+                scheduleStallCheck(-1);
+            }
             updateFlowControl();
         });
-        owner.runOnStateLoop(() -> link.getSession().admitLargeRequest(sizeBytes, onAdmitted));
+        boolean resumed = stalled;
+        stalled = false;
+        if (resumed) {
+            owner.recordResumedRequest();
+        }
+        owner.runOnStateLoop(() -> link.getSession().admitLargeRequest(sizeBytes, resumed, onAdmitted));
+    }
+
+    /** A client that stops in the middle of a request must not hold memory that other large requests wait for. */
+    private void scheduleStallCheck(int previousReceivedBytes) {
+        stallTimer = loop.scheduleMs(STALL_CHECK_INTERVAL_MS, () -> {
+            if (closed) {
+                return;
+            }
+            if (framer.getReceivedBytes() != previousReceivedBytes) {
+                scheduleStallCheck(framer.getReceivedBytes());
+            } else if (owner.canSuspendRequests()) {
+                stalled = true;
+                owner.runOnStateLoop(() -> link.getSession().suspendLargeRequest());
+            }
+        });
     }
 
     /** Changing whether a socket is read costs a system call, so a pause takes effect only once the queue is long. */

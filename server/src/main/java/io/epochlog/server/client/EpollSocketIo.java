@@ -1,8 +1,10 @@
 package io.epochlog.server.client;
 
+import io.epochlog.runtime.Prefetchable;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
@@ -21,7 +23,14 @@ import org.jspecify.annotations.Nullable;
  * A plaintext socket that is registered with the loop's epoll instance without a channel. It reads into and writes from
  * buffers that all connections share, because Netty's pipeline, allocator and outbound queue cost several cache misses per call.
  */
-final class EpollSocketIo implements SocketIo, EpollIoHandle {
+final class EpollSocketIo implements SocketIo, EpollIoHandle, Prefetchable {
+    /** TCP's timeout of 40 ms for a delayed ACK, less the time that a request can wait to be read. */
+    private static final long DELAYED_ACK_TIMEOUT_NANOS = 30_000_000;
+
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_QUICKACK = 12;
+
+    private final ReadySockets readySockets;
     private final IoLoop loop;
     private final Socket socket;
     private final ByteBuffer readBuffer;
@@ -31,12 +40,14 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
     private @Nullable Queue<ByteBuf> unsentBuffers;
 
     private @Nullable IoRegistration registration;
+    private long readNanos;
     private boolean reading = true;
 
     /** The number of a closed descriptor may already belong to another connection. */
     private boolean closed;
 
-    EpollSocketIo(IoLoop loop, Socket socket, ByteBuffer readBuffer, Listener listener) {
+    EpollSocketIo(IoLoop loop, ReadySockets readySockets, Socket socket, ByteBuffer readBuffer, Listener listener) {
+        this.readySockets = readySockets;
         this.loop = loop;
         this.socket = socket;
         this.readBuffer = readBuffer;
@@ -61,6 +72,7 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
     @Override
     public void writeBytes(ByteBuffer bytes) {
         if (unsentBuffers == null) {
+            restoreDelayedAcks();
             bytes.position(bytes.position() + sendBytes(bytes));
         }
         int sizeBytes = bytes.remaining();
@@ -72,6 +84,16 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
             updateInterest();
             listener.addUnsentBytes(sizeBytes);
         }
+    }
+
+    @Override
+    public int prefetchWrite() {
+        return socket.intValue();
+    }
+
+    @Override
+    public int prefetchState() {
+        return socket.intValue() + listener.prefetchState();
     }
 
     @Override
@@ -105,19 +127,18 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
         closeSocket();
     }
 
-    /** An error or a hang-up is reported even while reading is paused, and the read then ends the connection. */
     @Override
     public void handle(IoRegistration eventRegistration, IoEvent event) {
-        try {
-            int events = ((EpollIoEvent) event).ops().value();
-            if ((events & EpollIoOps.EPOLLOUT.value()) != 0) {
-                sendUnsentBuffers();
-            }
-            if (events != EpollIoOps.EPOLLOUT.value() && !closed) {
-                readInput();
-            }
-        } catch (RuntimeException | Error failure) {
-            loop.reportFailure(failure);
+        readySockets.addSocket(this, ((EpollIoEvent) event).ops().value());
+    }
+
+    /** An error or a hang-up is reported even while reading is paused, and the read then ends the connection. */
+    void handleEvents(int eventMask) {
+        if ((eventMask & EpollIoOps.EPOLLOUT.value()) != 0) {
+            sendUnsentBuffers();
+        }
+        if (eventMask != EpollIoOps.EPOLLOUT.value() && !closed) {
+            readInput();
         }
     }
 
@@ -136,7 +157,22 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle {
             if (sizeBytes == limitBytes) {
                 loop.requestImmediatePoll();
             }
+            readNanos = loop.getEventNanos();
             listener.handleInput(readBuffer.clear().limit(sizeBytes));
+        }
+    }
+
+    /**
+     * After one late response, TCP would acknowledge the next request inside {@code recv}, with a packet that costs this
+     * thread half as much as a response. The next response, or TCP's timer, sends that ACK instead.
+     */
+    private void restoreDelayedAcks() {
+        if (!closed && loop.getEventNanos() - readNanos >= DELAYED_ACK_TIMEOUT_NANOS) {
+            try {
+                socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
+            } catch (IOException | ChannelException _) {
+                // The write that follows reports a broken connection.
+            }
         }
     }
 

@@ -1,8 +1,10 @@
 package io.epochlog.server.client;
 
 import io.epochlog.kafka.session.ClientConnection;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.server.loop.CloseOrder;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
@@ -14,7 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ public final class KafkaListener {
 
     private final IoLoop stateLoop;
     private final ClientLimits limits;
-    private final @Nullable TlsContext tls;
+
     private final Function<ClientConnection, ClientSession> sessionFactory;
     private final List<ClientLoop> clientLoops = new ArrayList<>();
     private final ThrottledLog log = new ThrottledLog(KafkaListener.class);
@@ -31,7 +33,8 @@ public final class KafkaListener {
     /** In order of arrival. A link that has authenticated meanwhile is removed when it is next examined. */
     private final SequencedSet<SessionLink> unauthenticatedLinks = new LinkedHashSet<>();
 
-    private Consumer<Channel> acceptListener = _ -> {};
+    private Function<Channel, Runnable> connectionTracker = _ -> () -> {};
+    private final List<Channel> listenerChannels = new CopyOnWriteArrayList<>();
     private int connectionCount;
     private int nextLoopIndex;
 
@@ -40,12 +43,11 @@ public final class KafkaListener {
             IoLoop stateLoop,
             List<IoLoop> networkLoops,
             ClientLimits limits,
-            @Nullable TlsContext tls,
             Metrics metrics,
             Function<ClientConnection, ClientSession> sessionFactory) {
         this.stateLoop = stateLoop;
         this.limits = limits;
-        this.tls = tls;
+
         this.sessionFactory = sessionFactory;
         rejections = metrics.createCounter(
                 "client_connections_rejected_total", "Client connections closed for exceeding a limit or a timeout.");
@@ -56,18 +58,30 @@ public final class KafkaListener {
         }
     }
 
-    /** Sets what runs for each accepted connection. Call before {@link #bindPort}. */
-    public void setAcceptListener(Consumer<Channel> listener) {
-        acceptListener = listener;
+    /**
+     * Sets what runs for each accepted connection, and returns what runs once that has closed. The channel's close future
+     * cannot tell, because a plaintext socket bypasses its channel. Call before {@link #bindPort}.
+     */
+    public void setConnectionTracker(Function<Channel, Runnable> tracker) {
+        connectionTracker = tracker;
     }
 
-    /** Binds the Kafka port and returns its number. Blocks, so the caller is not the state thread. */
-    public int bindPort(InetSocketAddress address) {
-        Channel listener = Sockets.bindListener(stateLoop, address, "kafka.port", this::acceptChannel);
+    /** Binds one port, with which the others share all limits, and returns its number. Blocks, so the caller is not the state thread. */
+    public int bindPort(InetSocketAddress address, @Nullable TlsContext tls, ClientListener clientListener) {
+        Channel listener = Sockets.bindListener(
+                stateLoop, address, "kafka.port", channel -> acceptChannel(channel, tls, clientListener));
+        // librdkafka reconnects at once, and refreshes its metadata a second time if that succeeds.
+        CloseOrder.closeFirstAtExit(listener);
+        listenerChannels.add(listener);
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
-    private void acceptChannel(Channel channel) {
+    /** Refuses new connections, and keeps the open ones. */
+    public void closePort() {
+        listenerChannels.forEach(Sockets::closeChannel);
+    }
+
+    private void acceptChannel(Channel channel, @Nullable TlsContext tls, ClientListener listener) {
         if (connectionCount >= limits.maxConnections() && !evictUnauthenticatedLink()) {
             rejections.increment();
             log.logWarning("Refusing the connection from %s: client.max.connections=%d are open"
@@ -81,13 +95,16 @@ public final class KafkaListener {
             return;
         }
         connectionCount++;
-        acceptListener.accept(channel);
+        Runnable onClose = connectionTracker.apply(channel);
         nextLoopIndex = (nextLoopIndex + 1) % clientLoops.size();
         ClientLoop clientLoop = clientLoops.get(nextLoopIndex);
         if (tls != null) {
             tls.addHandler(channel, clientLoop.getLoop());
         }
-        SessionLink link = new SessionLink(clientLoop, channel, address.getAddress(), this::removeLink);
+        SessionLink link = new SessionLink(clientLoop, channel, listener, address.getAddress(), closedLink -> {
+            removeLink(closedLink);
+            onClose.run();
+        });
         link.openSession(sessionFactory);
         if (!link.getSession().isAuthenticated()) {
             unauthenticatedLinks.add(link);

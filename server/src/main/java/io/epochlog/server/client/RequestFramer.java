@@ -108,6 +108,10 @@ final class RequestFramer {
                 + (announcedBytes > 0 && announcedBytes <= maxRequestBytes ? announcedBytes - receivedBytes : 0);
     }
 
+    int getReceivedBytes() {
+        return receivedBytes;
+    }
+
     int getAllocatedBytes() {
         return request.length;
     }

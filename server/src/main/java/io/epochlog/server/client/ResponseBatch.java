@@ -1,6 +1,7 @@
 package io.epochlog.server.client;
 
 import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.runtime.Prefetchable;
 import io.epochlog.server.loop.Sockets;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,22 +15,31 @@ import org.jspecify.annotations.Nullable;
  * that loop, which writes it. Reusable.
  */
 final class ResponseBatch {
-    /** Holds the responses that one task of the response queue sends, unless they are large. */
-    private static final int OWN_BUFFER_BYTES = 1280 * 1024;
-
-    private final ByteBuffer ownBuffer = ByteBuffer.allocateDirect(OWN_BUFFER_BYTES);
+    private final ByteBuffer ownBuffer;
     private final List<ClientSocket> sockets = new ArrayList<>();
     private final IntArrayList endPositions = new IntArrayList();
-    private ByteBuffer buffer = ownBuffer;
+    private ByteBuffer buffer;
 
     /** The memory of {@code buffer} while the batch has outgrown its own. */
     private @Nullable ByteBuf pooledBuffer;
 
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
+
+    ResponseBatch(int capacityBytes) {
+        ownBuffer = ByteBuffer.allocateDirect(capacityBytes);
+        buffer = ownBuffer;
+    }
+
+    /** Returns whether {@code sizeBytes} more fit without copying the batch to a larger buffer. */
+    boolean hasSpace(int sizeBytes) {
+        return buffer.remaining() >= sizeBytes;
+    }
+
     /** If {@code response} throws, the batch is unchanged. Consecutive responses to one socket share a write. */
-    void addResponse(ClientSocket socket, ResponseFrame response) {
+    void addResponse(ClientSocket socket, ResponseFrame response, int maxSizeBytes) {
         int startPosition = endPositions.isEmpty() ? 0 : endPositions.topInt();
         buffer.position(startPosition);
-        int maxSizeBytes = response.getMaxSizeBytes();
         if (buffer.remaining() < maxSizeBytes) {
             growBuffer(Math.max(Math.addExact(startPosition, maxSizeBytes), 2 * startPosition));
         }
@@ -40,6 +50,15 @@ final class ResponseBatch {
             sockets.add(socket);
         }
         endPositions.add(buffer.position());
+    }
+
+    /** See {@link Prefetchable}. Called by a network thread; the state thread prefetches its sockets with their sessions. */
+    void prefetchSockets() {
+        int sum = 0;
+        for (int index = 0; index < sockets.size(); index++) {
+            sum += sockets.get(index).prefetchWrite();
+        }
+        prefetchedSum = sum;
     }
 
     /** Writes to the sockets, and empties the batch. */

@@ -9,10 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes responses from the state thread to the sockets of one loop. The state thread's own sockets are written at once.
- * A network thread gets one {@link ResponseBatch} per phase of the state thread, through a short queue: further responses
+ * A network thread gets them in a {@link ResponseBatch} after each phase of the state thread, through a short queue: further responses
  * wait unencoded in the response queue, where they grow. Confined to the state thread.
  */
 final class ResponseSender {
+    /** Holds a Fetch response with the clients' default of 1 MiB for a partition. */
+    private static final int STATE_BATCH_BYTES = 1280 * 1024;
+
+    private static final int NETWORK_BATCH_BYTES = 256 * 1024;
+
+    /** The {@link HandOff} cost of a batch without its responses. It bounds the number of buffers in flight. */
+    private static final int BATCH_COST = 16;
+
+    /** A response with records wakes a consumer, which sends its next request at once. A smaller one is an acknowledgement. */
+    private static final int MIN_RECORDS_BYTES = 1024;
+
+    private static final int RECORDS_COST = 4;
+
     private final IoLoop stateLoop;
     private final @Nullable HandOff toNetworkLoop;
     private final Queue<ResponseBatch> idleBatches = new ConcurrentLinkedQueue<>();
@@ -25,10 +38,15 @@ final class ResponseSender {
     }
 
     void addResponse(ClientSocket socket, ResponseFrame response) {
-        if (openBatch == null) {
-            openBatch = toNetworkLoop == null ? new ResponseBatch() : submitEmptyBatch(toNetworkLoop);
+        int maxSizeBytes = response.getMaxSizeBytes();
+        if (openBatch == null || (toNetworkLoop != null && !openBatch.hasSpace(maxSizeBytes))) {
+            openBatch = toNetworkLoop == null ? new ResponseBatch(STATE_BATCH_BYTES) : submitEmptyBatch(toNetworkLoop);
         }
-        openBatch.addResponse(socket, response);
+        openBatch.addResponse(socket, response, maxSizeBytes);
+        if (toNetworkLoop != null) {
+            toNetworkLoop.addCost(
+                    (maxSizeBytes < MIN_RECORDS_BYTES ? 1 : RECORDS_COST) + maxSizeBytes / HandOff.BYTES_PER_COST_UNIT);
+        }
     }
 
     void flushResponses() {
@@ -39,14 +57,17 @@ final class ResponseSender {
 
     /** The hand-off takes effect at the flush, so the batch can be filled until then, and precedes any request to close. */
     private ResponseBatch submitEmptyBatch(HandOff handOff) {
-        ResponseBatch batch = Objects.requireNonNullElseGet(idleBatches.poll(), ResponseBatch::new);
+        ResponseBatch batch =
+                Objects.requireNonNullElseGet(idleBatches.poll(), () -> new ResponseBatch(NETWORK_BATCH_BYTES));
         stateLoop.executeAtFlush(() -> openBatch = null);
         handOff.submitTask(() -> {
+            batch.prefetchSockets();
             batch.writeResponses();
-            if (idleBatches.size() <= HandOff.MAX_BATCHES_IN_FLIGHT) {
+            if (idleBatches.size() <= HandOff.MAX_COST_IN_FLIGHT / BATCH_COST) {
                 idleBatches.add(batch);
             }
         });
+        handOff.addCost(BATCH_COST);
         return batch;
     }
 }

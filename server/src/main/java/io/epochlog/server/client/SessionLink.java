@@ -1,6 +1,7 @@
 package io.epochlog.server.client;
 
 import io.epochlog.kafka.session.ClientConnection;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
 import io.netty.channel.Channel;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionLink implements ClientConnection {
 
     private final ClientLoop clientLoop;
+    private final ClientListener listener;
     private final InetAddress clientAddress;
     private final Consumer<SessionLink> closeHandler;
     private final ClientSocket socket;
@@ -24,9 +26,15 @@ final class SessionLink implements ClientConnection {
     private @Nullable ClientSession session;
     private boolean closing;
 
-    SessionLink(ClientLoop clientLoop, Channel channel, InetAddress clientAddress, Consumer<SessionLink> closeHandler) {
+    SessionLink(
+            ClientLoop clientLoop,
+            Channel channel,
+            ClientListener listener,
+            InetAddress clientAddress,
+            Consumer<SessionLink> closeHandler) {
 
         this.clientLoop = clientLoop;
+        this.listener = listener;
         this.clientAddress = clientAddress;
         this.closeHandler = closeHandler;
         socket = new ClientSocket(clientLoop, channel, this);
@@ -37,6 +45,11 @@ final class SessionLink implements ClientConnection {
         // deliver a request before this task of the state thread ends.
         clientLoop.runOnNetworkLoop(socket::registerChannel);
         session = sessionFactory.apply(this);
+    }
+
+    @Override
+    public ClientListener findListener() {
+        return listener;
     }
 
     @Override
@@ -61,6 +74,11 @@ final class SessionLink implements ClientConnection {
             closing = true;
             rejectClient("cannot encode a response: " + failure);
         }
+    }
+
+    @Override
+    public int prefetchState() {
+        return clientLoop.isStateLoop() ? socket.prefetchWrite() : 0;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochlog.server.client;
 
+import io.epochlog.runtime.Prefetchable;
 import java.nio.ByteBuffer;
 
 /** The reads and writes of one client socket. Confined to its loop. */
@@ -12,11 +13,16 @@ interface SocketIo {
     /** Sends the remaining bytes of the direct buffer {@code bytes}, and copies those that the socket does not take now. */
     void writeBytes(ByteBuffer bytes);
 
+    /** Like {@link Prefetchable#prefetchState}, for {@link #writeBytes}. */
+    default int prefetchWrite() {
+        return 0;
+    }
+
     /** Closes the socket without waiting for unsent bytes. */
     void closeSocket();
 
     /** The events of the socket. */
-    interface Listener {
+    interface Listener extends Prefetchable {
         /** Returns how many bytes the next read may take. */
         int getReadLimitBytes();
 

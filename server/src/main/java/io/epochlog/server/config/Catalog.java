@@ -54,6 +54,11 @@ public final class Catalog {
             "Where clients and other brokers reach this broker. auto is listen.host, unless that is a wildcard.");
     public static final Setting<Long> KAFKA_PORT =
             define("kafka.port", ValueType.PORT, "9092", "For Kafka clients. Controllers do not open it.");
+    public static final Setting<Optional<Long>> ADVERTISED_KAFKA_PORT = define(
+            "advertised.kafka.port",
+            ValueType.PORT.allowAuto(),
+            "auto",
+            "Where clients reach kafka.port, for example behind a port mapping. auto is kafka.port.");
     public static final Setting<Optional<Long>> PEER_PORT = define(
             "peer.port",
             ValueType.PORT.allowAuto(),
@@ -80,6 +85,8 @@ public final class Catalog {
             "Permits ports without authentication beyond loopback. Whoever reaches them can read, write and delete all data.");
     public static final Setting<String> LOG_LEVEL =
             define("log.level", createChoice("debug", "info", "warn", "error"), "info", "Of the process log.");
+    public static final Setting<String> LOG_FORMAT = define(
+            "log.format", createChoice("text", "json"), "text", "Of the process log; json is one object per line.");
     public static final Setting<Optional<String>> TRANSPORT = define(
             "network.transport",
             createChoice("epoll", "io_uring", "nio").allowAuto(),
@@ -263,7 +270,7 @@ public final class Catalog {
                 "replication.send.interval.ns",
                 "sendIntervalNanos",
                 createRange("nanoseconds", 0, 100_000_000),
-                "The tick on which a leader sends to its followers. It follows the CPU utilization, from 0 to at most twice this, and doubles above eight peers.");
+                "The tick on which a leader sends to its followers. It follows the CPU utilization, from 0 to at most twice this. Below 4 ms it doubles above eight peers.");
         replication.expose(
                 "replication.stall.timeout.ms",
                 "stallTimeoutMs",
@@ -351,6 +358,11 @@ public final class Catalog {
                 "movesPerBroker",
                 createRange("partitions", 0, 100_000),
                 "Leaderships that return to one broker at a time. 0 disables the return.");
+        balance.expose(
+                "controller.leader.max.excess.percent",
+                "maxExcessPercent",
+                createRange("percent", 0, 1_000),
+                "How far a broker's load may stay above the mean before it passes on leaderships. 0 keeps the assigned preferred leaders.");
         new Section(ControllerSettings.DEFAULTS)
                 .expose(
                         "controller.peer.limit",

@@ -23,11 +23,13 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A node's validated configuration. Every error is an {@link OperatorException} that names the key. Immutable. */
 public final class NodeConfig {
     private static final int DEFAULT_BROKER_PEER_PORT = 9093;
+    private static final String ENVIRONMENT_PREFIX = "EPOCHLOG_CONFIG_";
     private static final int MAX_FILE_BYTES = 1 << 20;
     private static final long AUTO_MAX_SERIES_COUNT = 50_000;
     private static final int MAX_AUTO_NETWORK_THREADS = 4;
@@ -38,11 +40,14 @@ public final class NodeConfig {
     private final Map<String, String> textsByKey = new TreeMap<>();
     private final InetAddress listenAddress;
     private final Path baseDirectory;
+    private final Map<String, NodeConfig> listenersByName = new LinkedHashMap<>();
 
     /** A relative path starts at {@code baseDirectory}. */
     public NodeConfig(Map<String, String> entries, Path baseDirectory) {
         entries.forEach((key, text) -> {
-            if (!OBSOLETE_KEYS.contains(key)) {
+            if (ListenerKeys.isListenerKey(key)) {
+                textsByKey.put(key, text.strip());
+            } else if (!OBSOLETE_KEYS.contains(key)) {
                 textsByKey.put(Catalog.getSetting(key).key(), text.strip());
             }
         });
@@ -61,16 +66,46 @@ public final class NodeConfig {
                 Catalog.DATA_DIRECTORY.key(),
                 baseDirectory.resolve(getValue(Catalog.DATA_DIRECTORY)).toString());
         checkRole();
+        listenersByName.put(BrokerProfile.DEFAULT_LISTENER, this);
+        listenersByName.putAll(ListenerKeys.parseListeners(entries, baseDirectory));
         checkListeners();
     }
 
-    /** Reads a properties file in UTF-8. */
-    public static NodeConfig readFile(Path file) {
+    /** Reads a properties file in UTF-8, if there is one. A variable such as {@code EPOCHLOG_CONFIG_NODE_ID} overrides its key. */
+    public static NodeConfig readConfig(@Nullable Path file, Map<String, String> environment) {
+        Map<String, String> overrides = new TreeMap<>();
+        environment.forEach((name, value) -> {
+            if (name.startsWith(ENVIRONMENT_PREFIX)) {
+                overrides.put(
+                        name.substring(ENVIRONMENT_PREFIX.length())
+                                .toLowerCase(Locale.ROOT)
+                                .replace('_', '.'),
+                        value);
+            }
+        });
         try {
-            return new NodeConfig(readEntries(file), file.toAbsolutePath().resolveSibling(""));
+            Map<String, String> entries = file == null ? new TreeMap<>() : readEntries(file);
+            entries.putAll(overrides);
+            return new NodeConfig(
+                    entries,
+                    file == null
+                            ? Path.of("").toAbsolutePath()
+                            : file.toAbsolutePath().resolveSibling(""));
         } catch (OperatorException failure) {
-            throw new OperatorException(file + ": " + failure.getMessage(), failure);
+            String variables = "the " + ENVIRONMENT_PREFIX + "* variables";
+            String source = file == null
+                    ? variables + " (no --config)"
+                    : file + (overrides.isEmpty() ? "" : " with " + variables);
+            throw new OperatorException(source + ": " + failure.getMessage(), failure);
         }
+    }
+
+    /** Applies {@code mapper} to the name and configuration of each listener for clients, the default one first. */
+    public <T> List<T> mapListeners(BiFunction<String, NodeConfig, T> mapper) {
+        return listenersByName.entrySet().stream()
+                .map(entry -> ListenerKeys.renameKeysInErrors(
+                        entry.getKey(), () -> mapper.apply(entry.getKey(), entry.getValue())))
+                .toList();
     }
 
     public <T> T getValue(Setting<T> setting) {
@@ -107,7 +142,12 @@ public final class NodeConfig {
         return getValue(Catalog.NODE_ROLE).equals("broker");
     }
 
-    /** Returns whether clients must authenticate, which also turns ACLs on. */
+    /** Returns whether any listener authenticates its clients, which turns ACLs on for all. */
+    public boolean enforcesAcls() {
+        return listenersByName.values().stream().anyMatch(NodeConfig::authenticatesClients);
+    }
+
+    /** Returns whether the clients of the default listener must authenticate. */
     public boolean authenticatesClients() {
         return !getValue(SecurityCatalog.SASL_MECHANISMS).isEmpty()
                 || getValue(SecurityCatalog.CLIENT_CA_FILE).isPresent();
@@ -132,7 +172,7 @@ public final class NodeConfig {
 
     /** ACLs hide the names of topics and groups, so by default the unauthenticated metrics port does too. */
     public long getMaxSeriesCount() {
-        return getValue(Catalog.METRICS_MAX_SERIES).orElse(authenticatesClients() ? 0 : AUTO_MAX_SERIES_COUNT);
+        return getValue(Catalog.METRICS_MAX_SERIES).orElse(enforcesAcls() ? 0 : AUTO_MAX_SERIES_COUNT);
     }
 
     public InetSocketAddress getPeerAddress() {
@@ -143,12 +183,16 @@ public final class NodeConfig {
     }
 
     public BrokerProfile getBrokerProfile() {
-        String host = getValue(Catalog.ADVERTISED_HOST).orElse(getValue(Catalog.LISTEN_HOST));
+        String host = getAdvertisedEndpoint().host();
+        Map<String, Endpoint> endpoints = new TreeMap<>();
+        listenersByName.forEach((name, listener) -> endpoints.put(name, listener.getAdvertisedEndpoint()));
+        endpoints.remove(BrokerProfile.DEFAULT_LISTENER);
         return new BrokerProfile(
-                new Endpoint(host, getKafkaAddress().getPort()),
+                getAdvertisedEndpoint(),
                 new Endpoint(host, getPeerAddress().getPort()),
                 getValue(Catalog.RACK),
-                getValue(Catalog.MACHINE).orElse(host));
+                getValue(Catalog.MACHINE).orElse(host),
+                endpoints);
     }
 
     public Transport selectTransport() {
@@ -169,6 +213,14 @@ public final class NodeConfig {
                 .orElse(Math.min(coreCount / 2, MAX_AUTO_NETWORK_THREADS));
     }
 
+    private Endpoint getAdvertisedEndpoint() {
+        return new Endpoint(
+                getValue(Catalog.ADVERTISED_HOST).orElse(getValue(Catalog.LISTEN_HOST)),
+                getValue(Catalog.ADVERTISED_KAFKA_PORT)
+                        .orElse(getValue(Catalog.KAFKA_PORT))
+                        .intValue());
+    }
+
     private void checkRole() {
         int controllerCount = getValue(Catalog.CONTROLLERS).size();
         if (controllerCount != 1 && controllerCount != 3 && controllerCount != 5) {
@@ -183,6 +235,10 @@ public final class NodeConfig {
     private void checkListeners() {
         String listenHost = "listen.host=" + getValue(Catalog.LISTEN_HOST);
         new SecurityChecks(this).checkKeys();
+        List<Long> ports = mapListeners((_, listener) -> listener.getValue(Catalog.KAFKA_PORT));
+        if (Set.copyOf(ports).size() < ports.size()) {
+            throw new OperatorException("kafka.port and each listener.NAME.port must differ, but they are " + ports);
+        }
         if (isBroker()
                 && listenAddress.isAnyLocalAddress()
                 && getValue(Catalog.ADVERTISED_HOST).isEmpty()) {

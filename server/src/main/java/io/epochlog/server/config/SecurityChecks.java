@@ -12,6 +12,7 @@ import static io.epochlog.server.config.SecurityCatalog.SASL_MECHANISMS;
 
 import io.epochlog.kafka.sasl.SecuritySettings;
 import io.epochlog.runtime.OperatorException;
+import java.util.List;
 
 /** Refuses combinations of security keys that are incomplete or that leave a port open by accident. */
 record SecurityChecks(NodeConfig config) {
@@ -22,7 +23,10 @@ record SecurityChecks(NodeConfig config) {
         requireTogether(PEER_CERTIFICATE_FILE, PEER_KEY_FILE, PEER_CA_FILE);
         requireTogether(BOOTSTRAP_USER, BOOTSTRAP_PASSWORD_FILE);
         requireIfSet(CLIENT_CA_FILE, CLIENT_CERTIFICATE_FILE);
-        requireIfSet(BOOTSTRAP_USER, SASL_MECHANISMS);
+        if (config.mapListeners((_, listener) -> listener.getValue(SASL_MECHANISMS)).stream()
+                .allMatch(List::isEmpty)) {
+            requireIfSet(BOOTSTRAP_USER, SASL_MECHANISMS);
+        }
         if (config.getValue(SASL_MECHANISMS).contains(SecuritySettings.PLAIN) && !isSet(CLIENT_CERTIFICATE_FILE)) {
             throw new OperatorException("client.sasl.mechanisms=PLAIN sends passwords as they are, so it needs "
                     + CLIENT_CERTIFICATE_FILE.key());

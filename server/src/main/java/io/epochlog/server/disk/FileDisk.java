@@ -5,6 +5,7 @@ import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.runtime.disk.FileWrite;
 import io.epochlog.server.os.Linux;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,8 +24,12 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A data directory on the real file system, locked against other processes until {@link #close}. Thread-safe. */
 public final class FileDisk implements Disk, Closeable {
@@ -38,6 +43,11 @@ public final class FileDisk implements Disk, Closeable {
     private final FileStore fileStore;
     private final long blockSize;
     private final FileChannel lockChannel;
+
+    /** Null on an architecture for which all I/O goes through the JDK. */
+    private final @Nullable KernelAbi abi = KernelAbi.findCurrent();
+
+    private final Queue<AioContext> idleAioContexts = new ConcurrentLinkedQueue<>();
 
     private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel) throws IOException {
         blockSize = fileStore.getBlockSize();
@@ -76,7 +86,9 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public DiskFile openDirect(String path) throws IOException {
         checkBlockSize();
-        return new ChannelFile(openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
+        return abi != null
+                ? new DescriptorFile(abi, resolvePath(path))
+                : new ChannelFile(openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
     }
 
     @Override
@@ -86,6 +98,24 @@ public final class FileDisk implements Disk, Closeable {
         }
         checkBlockSize();
         return new ChannelFile(FileChannel.open(resolvePath(path), StandardOpenOption.READ, DIRECT), BLOCK_SIZE);
+    }
+
+    @Override
+    public void writeFiles(List<FileWrite> writes) throws IOException {
+        if (abi == null || writes.size() < 2) {
+            Disk.super.writeFiles(writes);
+        } else {
+            submitRequests(abi, writes, AioContext::writeFiles);
+        }
+    }
+
+    @Override
+    public void syncFiles(List<DiskFile> files) throws IOException {
+        if (abi == null || files.size() < 2) {
+            Disk.super.syncFiles(files);
+        } else {
+            submitRequests(abi, files, AioContext::syncFiles);
+        }
     }
 
     @Override
@@ -136,6 +166,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public void createLink(String source, String target) throws IOException {
+        Files.createLink(resolvePath(target), resolvePath(source));
+    }
+
+    @Override
     public void delete(String path) throws IOException {
         Files.deleteIfExists(resolvePath(path));
     }
@@ -143,11 +178,6 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void discardRange(String path, long position, long length) {
         Linux.punchHole(resolvePath(path), position, length);
-    }
-
-    @Override
-    public void allocateRange(String path, long position, long length) {
-        Linux.allocateRange(resolvePath(path), position, length);
     }
 
     @Override
@@ -181,7 +211,23 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public void close() throws IOException {
+        for (AioContext context = idleAioContexts.poll(); context != null; context = idleAioContexts.poll()) {
+            context.close();
+        }
         lockChannel.close();
+    }
+
+    private <T> void submitRequests(KernelAbi kernelAbi, List<T> requests, AioCall<T> call) throws IOException {
+        AioContext context = Objects.requireNonNullElseGet(idleAioContexts.poll(), () -> new AioContext(kernelAbi));
+        try {
+            for (int index = 0; index < requests.size(); index += AioContext.MAX_REQUEST_COUNT) {
+                call.runRequests(
+                        context,
+                        requests.subList(index, Math.min(requests.size(), index + AioContext.MAX_REQUEST_COUNT)));
+            }
+        } finally {
+            idleAioContexts.add(context);
+        }
     }
 
     private void checkBlockSize() {
@@ -191,7 +237,11 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
+    /** Every flush of a log resolves a path, and normalizing it would take longer than the system call. */
     private Path resolvePath(String path) {
+        if (!path.startsWith("/") && !path.contains("..")) {
+            return root.resolve(path);
+        }
         Path resolved = root.resolve(path).normalize();
         Invariants.checkState(resolved.startsWith(root), "path=%s is outside data.directory=%s", path, root);
         return resolved;
@@ -236,5 +286,9 @@ public final class FileDisk implements Disk, Closeable {
         try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    private interface AioCall<T> {
+        void runRequests(AioContext context, List<T> requests) throws IOException;
     }
 }

@@ -1,6 +1,9 @@
 package io.epochlog.server.loop;
 
 import io.epochlog.runtime.BatchingDelay;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.Stage;
+import io.epochlog.runtime.StageSampler;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.ManualIoEventLoop;
@@ -9,7 +12,6 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,20 +33,20 @@ public final class IoLoop extends ThreadLoop {
     private static final long PHASE_BUDGET_NANOS = 1_000_000;
     private static final long SOCKET_BUDGET_NANOS = 10_000_000;
     private static final long NO_WAIT_LIMIT = 0;
+    private static final long NO_TASKS = -1;
     private static final long NOT_STARTED = -1;
-
-    /** A read of this size costs more for its bytes than for its system call. */
-    private static final int LARGE_READ_BYTES = 8 * 1024;
 
     private final NettyLoop nettyLoop;
     private final Transport transport;
     private final Thread thread;
+    private final Queue<Runnable> afterPollTasks = new ArrayDeque<>();
     private BatchingDelay batchingDelay = new BatchingDelay();
     private long socketPhaseStartNanos = NOT_STARTED;
+    private long eventNanos = NOT_STARTED;
     private boolean bulkTransfer;
+    private @Nullable StageSampler readSampler;
 
-    /** Only this loop writes it. */
-    private final AtomicLong readSurplusBytes = new AtomicLong();
+    private final ReadStatistics readStatistics = new ReadStatistics();
 
     private IoLoop(String threadName, Transport transport, NettyLoop nettyLoop, Consumer<Throwable> failureHandler) {
         super(nettyLoop, failureHandler);
@@ -74,6 +76,17 @@ public final class IoLoop extends ThreadLoop {
         return nettyLoop.register(handle).getNow();
     }
 
+    @Override
+    public long getEventNanos() {
+        return eventNanos == NOT_STARTED ? beginEvent() : eventNanos;
+    }
+
+    /** Sets {@link #getEventNanos} to the current time, and returns that. Call on this loop. */
+    public long beginEvent() {
+        eventNanos = getMonotonicNanos();
+        return eventNanos;
+    }
+
     /** Returns whether a request that was read at {@code nowNanos} may still run in this phase. Call on this loop. */
     public boolean hasSocketBudget(long nowNanos) {
         if (socketPhaseStartNanos == NOT_STARTED) {
@@ -82,14 +95,8 @@ public final class IoLoop extends ThreadLoop {
         return nowNanos - socketPhaseStartNanos < SOCKET_BUDGET_NANOS;
     }
 
-    /** Counts a read from a client. Call on this loop. */
-    public void recordClientRead(int sizeBytes) {
-        readSurplusBytes.lazySet(readSurplusBytes.getPlain() + sizeBytes - LARGE_READ_BYTES);
-    }
-
-    /** Returns a sum that grows while reads from clients are large on average. Any thread may call this. */
-    long getReadSurplusBytes() {
-        return readSurplusBytes.get();
+    public ReadStatistics getReadStatistics() {
+        return readStatistics;
     }
 
     /** Skips the next poll interval, which would limit the throughput of a large transfer. Call on this loop. */
@@ -107,6 +114,11 @@ public final class IoLoop extends ThreadLoop {
         nettyLoop.lowPriorityTasks.add(task);
     }
 
+    /** Runs {@code task} after the current poll's socket events, before any timer or task. Call during such an event. */
+    public void executeAfterPoll(Runnable task) {
+        afterPollTasks.add(task);
+    }
+
     /** Runs {@code task} at the end of the current phase. Call on this loop. */
     public void executeAtFlush(Runnable task) {
         nettyLoop.flushTasks.add(task);
@@ -116,6 +128,12 @@ public final class IoLoop extends ThreadLoop {
     public void stop() throws InterruptedException {
         var _ = nettyLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         thread.join();
+    }
+
+    /** Times the iterations that read from clients. Any thread may call this. */
+    public void sampleReads(Metrics metrics) {
+        StageSampler sampler = new StageSampler(Stage.READ, metrics);
+        execute(() -> readSampler = sampler);
     }
 
     /** Makes the loop poll at the poll interval of {@code delay}. Any thread may call this. */
@@ -131,17 +149,24 @@ public final class IoLoop extends ThreadLoop {
     private void runIterations() {
         while (!nettyLoop.isTerminated()) {
             runIteration();
+            if (socketPhaseStartNanos != NOT_STARTED && readSampler != null && readSampler.selectEvent()) {
+                readSampler.recordNanos(getMonotonicNanos() - socketPhaseStartNanos);
+            }
         }
     }
 
     private void runIteration() {
         long startNanos = getMonotonicNanos();
         socketPhaseStartNanos = NOT_STARTED;
+        eventNanos = NOT_STARTED;
         bulkTransfer = false;
-        nettyLoop.run(NO_WAIT_LIMIT, PHASE_BUDGET_NANOS);
+        nettyLoop.run(NO_WAIT_LIMIT, NO_TASKS);
         if (nettyLoop.isShuttingDown()) {
             return;
         }
+        runQueuedTasks(afterPollTasks);
+        nettyLoop.runNonBlockingTasks(PHASE_BUDGET_NANOS);
+
         runFlushTasks();
         if (!nettyLoop.canBlock()) {
             runLowPriorityTasks();
@@ -158,7 +183,7 @@ public final class IoLoop extends ThreadLoop {
     private void awaitPollTime(long previousPollNanos) {
         long intervalNanos = batchingDelay.getPollIntervalNanos();
         if (intervalNanos > 0) {
-            LockSupport.parkNanos((previousPollNanos / intervalNanos + 1) * intervalNanos - getMonotonicNanos());
+            LockSupport.parkNanos(computeNextTickNanos(previousPollNanos, intervalNanos) - getMonotonicNanos());
         }
     }
 
@@ -171,8 +196,13 @@ public final class IoLoop extends ThreadLoop {
     }
 
     private void runFlushTasks() {
-        for (Runnable task = nettyLoop.flushTasks.poll(); task != null; task = nettyLoop.flushTasks.poll()) {
-            task.run();
+        runQueuedTasks(nettyLoop.flushTasks);
+        eventNanos = NOT_STARTED;
+    }
+
+    private void runQueuedTasks(Queue<Runnable> tasks) {
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            runGuarded(task);
         }
     }
 

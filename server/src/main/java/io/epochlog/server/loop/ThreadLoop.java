@@ -58,7 +58,13 @@ public class ThreadLoop implements EventLoop {
     @Override
     public long computeAlignedDelayNanos(long intervalMs) {
         long intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMs);
-        return intervalNanos - (WALL_CLOCK_ORIGIN_NANOS + getMonotonicNanos()) % intervalNanos;
+        long nowNanos = getMonotonicNanos();
+        return computeNextTickNanos(nowNanos, intervalNanos) - nowNanos;
+    }
+
+    /** Returns the first monotonic time after {@code timeNanos} that is aligned to {@code intervalNanos}. */
+    static long computeNextTickNanos(long timeNanos, long intervalNanos) {
+        return timeNanos + intervalNanos - (WALL_CLOCK_ORIGIN_NANOS + timeNanos) % intervalNanos;
     }
 
     /** Runs {@code task} now, on the calling thread. For callbacks whose exceptions Netty would swallow. */

@@ -2,6 +2,7 @@ package io.epochlog.server.loop;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.epochlog.runtime.BatchingDelay;
+import io.epochlog.runtime.CpuSaturation;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,27 +13,32 @@ public final class UtilizationSampler {
     private static final long SAMPLE_INTERVAL_MS = 50;
 
     private final BatchingDelay delay;
+    private final CpuSaturation saturation;
     private final List<IoLoop> loops;
     private final long[] cpuTimesNanos;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final UtilizationTarget target = new UtilizationTarget(system.getAvailableProcessors());
+    private final int coreCount = system.getAvailableProcessors();
+    private final UtilizationTarget target = new UtilizationTarget(coreCount);
     private long processTimeNanos = system.getProcessCpuTime();
     private long sampleNanos;
     private long readSurplusBytes;
+    private long sparseReadCount;
 
-    private UtilizationSampler(BatchingDelay delay, List<IoLoop> loops) {
+    private UtilizationSampler(BatchingDelay delay, CpuSaturation saturation, List<IoLoop> loops) {
         this.delay = delay;
+        this.saturation = saturation;
         this.loops = loops;
         cpuTimesNanos = loops.stream().mapToLong(IoLoop::getCpuTimeNanos).toArray();
         sampleNanos = System.nanoTime();
     }
 
     /** Also makes all these loops poll at the interval of {@code delay}. */
-    public static void startSampling(BatchingDelay delay, IoLoop stateLoop, List<IoLoop> networkLoops) {
+    public static void startSampling(
+            BatchingDelay delay, CpuSaturation saturation, IoLoop stateLoop, List<IoLoop> networkLoops) {
         List<IoLoop> loops =
                 Stream.concat(Stream.of(stateLoop), networkLoops.stream()).toList();
         loops.forEach(loop -> loop.setBatchingDelay(delay));
-        UtilizationSampler sampler = new UtilizationSampler(delay, loops);
+        UtilizationSampler sampler = new UtilizationSampler(delay, saturation, loops);
         stateLoop.execute(() -> stateLoop.repeatEveryMs(SAMPLE_INTERVAL_MS, sampler::recordSample));
     }
 
@@ -47,11 +53,19 @@ public final class UtilizationSampler {
         long elapsedNanos = nowNanos - sampleNanos;
         long processUsedNanos = system.getProcessCpuTime() - processTimeNanos;
         processTimeNanos += processUsedNanos;
+        saturation.recordSample(elapsedNanos, processUsedNanos / coreCount);
 
         long previousSurplusBytes = readSurplusBytes;
-        readSurplusBytes = loops.stream().mapToLong(IoLoop::getReadSurplusBytes).sum();
+        readSurplusBytes = loops.stream()
+                .mapToLong(loop -> loop.getReadStatistics().getSurplusBytes())
+                .sum();
         delay.addExcessCpuNanos(target.computeExcessNanos(
                 elapsedNanos, maxUsedNanos, processUsedNanos, readSurplusBytes > previousSurplusBytes));
+        long previousSparseCount = sparseReadCount;
+        sparseReadCount = loops.stream()
+                .mapToLong(loop -> loop.getReadStatistics().getSparseReadCount())
+                .sum();
+        delay.setSparseReadRate((sparseReadCount - previousSparseCount) * 1_000_000_000 / elapsedNanos);
         sampleNanos = nowNanos;
     }
 }

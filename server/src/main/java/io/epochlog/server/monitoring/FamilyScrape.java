@@ -3,10 +3,10 @@ package io.epochlog.server.monitoring;
 import io.epochlog.runtime.GaugeFamily;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
@@ -18,13 +18,15 @@ import java.util.zip.CRC32C;
 final class FamilyScrape {
     static final int MAX_LABEL_LENGTH = 255;
 
-    record Sample(long value, List<String> labelValues) {}
+    private record Sample(long value, List<String> labelValues) {}
 
     private final CompletableFuture<List<Sample>> result = new CompletableFuture<>();
+    private final GaugeFamily family;
     private volatile long droppedSampleCount;
 
     /** Starts the collection. Samples after the first {@code maxSampleCount} are dropped. */
     FamilyScrape(GaugeFamily family, long maxSampleCount, long timeoutMs) {
+        this.family = family;
         var _ = result.completeOnTimeout(List.of(), timeoutMs, TimeUnit.MILLISECONDS);
         family.owner().execute(() -> {
             List<Sample> samples = new ArrayList<>();
@@ -49,21 +51,50 @@ final class FamilyScrape {
         });
     }
 
-    /** Returns samples with distinct labels of bounded length, or none if the owner thread missed the timeout. */
-    List<Sample> awaitSamples() {
-        Map<List<String>, Sample> samplesByLabels = new LinkedHashMap<>();
-        for (Sample sample : result.join()) {
-            List<String> labelValues = sample.labelValues().stream()
-                    .map(FamilyScrape::shortenLabel)
-                    .toList();
-            // A repeated series would make the client library fail the whole scrape.
-            samplesByLabels.putIfAbsent(labelValues, new Sample(sample.value(), labelValues));
+    /**
+     * Appends the series in the Prometheus text format, or nothing if the owner thread missed the timeout. The client
+     * library validates and sorts each series, which for thousands of offsets delays the clients of a one-core broker.
+     */
+    void appendSeries(StringBuilder text, String metricName) {
+        List<Sample> samples = result.join();
+        if (samples.isEmpty()) {
+            return;
         }
-        return List.copyOf(samplesByLabels.values());
+        text.append("# HELP ").append(metricName).append(' ').append(family.help());
+        text.append("\n# TYPE ").append(metricName).append(" gauge\n");
+        int[] labelOrder = family.labelNames().stream()
+                .sorted()
+                .mapToInt(family.labelNames()::indexOf)
+                .toArray();
+        Set<String> writtenLabels = HashSet.newHashSet(samples.size());
+        for (Sample sample : samples) {
+            String labels = formatLabels(sample, labelOrder);
+            // The format forbids a repeated series.
+            if (writtenLabels.add(labels)) {
+                text.append(metricName)
+                        .append(labels)
+                        .append(' ')
+                        .append(sample.value())
+                        .append(".0\n");
+            }
+        }
     }
 
     long getDroppedSampleCount() {
         return droppedSampleCount;
+    }
+
+    private String formatLabels(Sample sample, int[] labelOrder) {
+        StringBuilder labels = new StringBuilder(128);
+        for (int index : labelOrder) {
+            String value = shortenLabel(sample.labelValues().get(index));
+            labels.append(labels.isEmpty() ? '{' : ',')
+                    .append(family.labelNames().get(index))
+                    .append("=\"");
+            labels.append(value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n"))
+                    .append('"');
+        }
+        return labels.isEmpty() ? "" : labels.append('}').toString();
     }
 
     /** A group ID can have 32,767 bytes. The checksum keeps IDs with a common prefix apart. */

@@ -3,12 +3,15 @@ package io.epochlog.server.monitoring;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.IThrowableProxy;
 import ch.qos.logback.classic.spi.StackTraceElementProxy;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
+import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import io.epochlog.kafka.audit.AuditLog;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -29,17 +32,15 @@ public final class Logging {
 
     private Logging() {}
 
-    public static void configureLogging() {
+    public static void configureLogging(boolean json) {
         LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
         context.reset();
-        LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
-        encoder.setLayout(new LineLayout());
-        encoder.setCharset(StandardCharsets.UTF_8);
+
         ConsoleAppender<ILoggingEvent> console = new ConsoleAppender<>();
         console.setContext(context);
-        console.setEncoder(encoder);
+        console.setEncoder(json ? createJsonEncoder() : createTextEncoder());
         console.start();
-        AsyncAppender queue = new AsyncAppender();
+        AsyncAppender queue = new LogQueue();
         queue.setContext(context);
         queue.setQueueSize(QUEUE_SIZE);
         queue.setNeverBlock(true);
@@ -54,6 +55,7 @@ public final class Logging {
         Level level = Level.toLevel(levelName);
         context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(level);
         Level libraryLevel = level.isGreaterOrEqual(Level.INFO) ? Level.WARN : Level.INFO;
+        context.getLogger(AuditLog.class).setLevel(Level.INFO);
         // MicroRaft warns about every routine election.
         context.getLogger(RAFT_LOGGER).setLevel(libraryLevel.equals(Level.WARN) ? Level.ERROR : libraryLevel);
         LIBRARY_LOGGERS.forEach(name -> context.getLogger(name).setLevel(libraryLevel));
@@ -77,6 +79,25 @@ public final class Logging {
             }
         });
         return escaped.toString();
+    }
+
+    private static Encoder<ILoggingEvent> createTextEncoder() {
+        LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
+        encoder.setLayout(new LineLayout());
+        encoder.setCharset(StandardCharsets.UTF_8);
+        return encoder;
+    }
+
+    private static Encoder<ILoggingEvent> createJsonEncoder() {
+        JsonEncoder encoder = new JsonEncoder();
+        encoder.setWithFormattedMessage(true);
+        encoder.setWithMessage(false);
+        encoder.setWithArguments(false);
+        encoder.setWithContext(false);
+        encoder.setWithMDC(false);
+        encoder.setWithSequenceNumber(false);
+        encoder.setWithNanoseconds(false);
+        return encoder;
     }
 
     static final class LineLayout extends LayoutBase<ILoggingEvent> {

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.os.Linux;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * while the state thread recovers or stalls.
  */
 public final class MonitoringServer {
+    /** A scrape formats thousands of series in rarely run code. It then gets a sixth of a contended core instead of half. */
+    private static final int NICE_INCREMENT = 7;
+
     private static final long STATE_QUERY_TIMEOUT_MS = 2000;
     private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
@@ -51,8 +55,7 @@ public final class MonitoringServer {
             throw Sockets.describeBindFailure(address, "metrics.port", failure);
         }
         MonitoringServer monitoring = new MonitoringServer(stateLoop, metrics, server);
-        server.setExecutor(Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("monitoring").daemon().factory()));
+        server.setExecutor(Executors.newCachedThreadPool(MonitoringServer::createThread));
         server.createContext("/", monitoring::handleRequest);
         server.start();
         return monitoring;
@@ -72,6 +75,13 @@ public final class MonitoringServer {
 
     public void stop() {
         server.stop(0);
+    }
+
+    private static Thread createThread(Runnable task) {
+        return Thread.ofPlatform().name("monitoring").daemon().unstarted(() -> {
+            Linux.lowerThreadPriority(Linux.CALLING_THREAD_ID, NICE_INCREMENT);
+            task.run();
+        });
     }
 
     private void handleRequest(HttpExchange exchange) throws IOException {

@@ -14,9 +14,10 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
@@ -31,7 +32,7 @@ public final class PrometheusMetrics implements Metrics {
     private volatile Map<String, Long> gaugeValues = Map.of();
     private final Map<String, GaugeFamily> families = new ConcurrentHashMap<>();
     private final long maxSeriesCount;
-    private final Map<String, List<FamilyScrape.Sample>> familySamples = new ConcurrentHashMap<>();
+
     private volatile long droppedSeriesCount;
     private boolean jvmMetricsRegistered;
 
@@ -84,23 +85,12 @@ public final class PrometheusMetrics implements Metrics {
 
     @Override
     public void registerGaugeFamily(GaugeFamily family) {
-        if (families.put(family.name(), family) == null) {
-            GaugeWithCallback.builder()
-                    .name(PREFIX + family.name())
-                    .help(family.help())
-                    .labelNames(family.labelNames().toArray(String[]::new))
-                    .callback(callback -> familySamples
-                            .getOrDefault(family.name(), List.of())
-                            .forEach(sample -> callback.call(
-                                    (double) sample.value(),
-                                    sample.labelValues().toArray(String[]::new))))
-                    .register(registry);
-        }
+        families.put(family.name(), family);
     }
 
     /** Starts to collect each family on its owner thread. */
     Map<String, FamilyScrape> startFamilyScrapes(long timeoutMs) {
-        Map<String, FamilyScrape> scrapes = new HashMap<>();
+        Map<String, FamilyScrape> scrapes = new TreeMap<>();
         families.forEach((name, family) -> scrapes.put(
                 name,
                 new FamilyScrape(
@@ -132,13 +122,14 @@ public final class PrometheusMetrics implements Metrics {
                     .register(registry);
         }
         gaugeValues = currentGaugeValues;
-        familyScrapes.forEach((name, scrape) -> familySamples.put(name, scrape.awaitSamples()));
+        StringBuilder familyText = new StringBuilder();
+        familyScrapes.forEach((name, scrape) -> scrape.appendSeries(familyText, PREFIX + name));
         droppedSeriesCount = familyScrapes.values().stream()
                 .mapToLong(FamilyScrape::getDroppedSampleCount)
                 .sum();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(output, registry.scrape());
-        familySamples.clear();
+        output.writeBytes(familyText.toString().getBytes(StandardCharsets.UTF_8));
         return output.toByteArray();
     }
 }

@@ -1,11 +1,6 @@
 package io.epochlog.server.os;
 
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The threads of the JVM's optimizing compiler. A failover or a burst runs new code paths, and compiling them would take
@@ -23,17 +18,6 @@ public final class CompilerThreads {
     }
 
     static List<Integer> listThreadIds() {
-        return Arrays.stream(Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0]))
-                .filter(CompilerThreads::isCompilerThread)
-                .map(directory -> Integer.valueOf(directory.getName()))
-                .toList();
-    }
-
-    private static boolean isCompilerThread(File directory) {
-        try {
-            return Files.readString(directory.toPath().resolve("comm")).startsWith("C2 Compiler");
-        } catch (IOException _) {
-            return false; // The thread has ended.
-        }
+        return NativeThreads.listThreadIds("C2 Compiler");
     }
 }

@@ -8,6 +8,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** The C library calls that the JDK has no API for. All are hints, so their error results are ignored. */
 @SuppressWarnings("restricted")
@@ -37,32 +38,72 @@ public final class Linux {
                     ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
 
+    private static final int F_DUPFD_CLOEXEC = 1030;
+    private static final MethodHandle FCNTL = linkFunction(
+            "fcntl",
+            FunctionDescriptor.of(
+                    ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+
+    /** glibc has sched_setattr only since version 2.41. The number of sched_getattr is one higher. */
+    private static final Map<String, Long> SCHED_SETATTR_BY_ARCHITECTURE = Map.of("amd64", 314L, "aarch64", 274L);
+
+    private static final MethodHandle SYSCALL = linkFunction(
+            "syscall",
+            FunctionDescriptor.of(
+                    ValueLayout.JAVA_LONG,
+                    ValueLayout.JAVA_LONG,
+                    ValueLayout.JAVA_LONG,
+                    ValueLayout.ADDRESS,
+                    ValueLayout.JAVA_LONG,
+                    ValueLayout.JAVA_LONG));
+    private static final long SCHED_ATTR_BYTES = 48;
+    private static final int SCHED_POLICY_OFFSET = 4;
+    private static final int SCHED_FLAGS_OFFSET = 8;
+    private static final int SCHED_RUNTIME_OFFSET = 24;
+    private static final int SCHED_OTHER = 0;
+    private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+
     private Linux() {}
 
     /** Frees a range of a file without changing its size. */
     public static void punchHole(Path file, long position, long length) {
-        changeAllocation(file, FALLOC_FL_KEEP_SIZE_PUNCH_HOLE, position, length);
-    }
-
-    /** Allocates a range of a file, and extends the file to its end. */
-    public static void allocateRange(Path file, long position, long length) {
-        changeAllocation(file, 0, position, length);
-    }
-
-    private static void changeAllocation(Path file, int mode, long position, long length) {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) invokeFunction(OPEN, arena.allocateFrom(file.toString()), O_WRONLY_CLOEXEC);
             if (descriptor >= 0) {
-                invokeFunction(FALLOCATE, descriptor, mode, position, length);
+                invokeFunction(FALLOCATE, descriptor, FALLOC_FL_KEEP_SIZE_PUNCH_HOLE, position, length);
                 invokeFunction(CLOSE, descriptor);
             }
         }
+    }
+
+    /** Returns the lowest free number from {@code minDescriptor} on, or -1 if there is none. */
+    public static int duplicateDescriptor(int descriptor, int minDescriptor) {
+        return (int) invokeFunction(FCNTL, descriptor, F_DUPFD_CLOEXEC, minDescriptor);
+    }
+
+    public static void closeDescriptor(int descriptor) {
+        invokeFunction(CLOSE, descriptor);
     }
 
     /** Raises the nice value of one thread; on Linux each thread has its own. */
     public static void lowerThreadPriority(int threadId, int niceIncrement) {
         int niceValue = (int) invokeFunction(GET_PRIORITY, PRIO_PROCESS, threadId);
         invokeFunction(SET_PRIORITY, PRIO_PROCESS, threadId, niceValue + niceIncrement);
+    }
+
+    /** Sets the time slice of one thread with the default scheduling policy. Threads that it starts do not inherit it. */
+    static void setTimeSlice(long threadId, long sliceNanos) {
+        Long callNumber = SCHED_SETATTR_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+            if (callNumber != null
+                    && (long) invokeFunction(SYSCALL, callNumber + 1, threadId, attributes, SCHED_ATTR_BYTES, 0L) == 0
+                    && attributes.get(ValueLayout.JAVA_INT, SCHED_POLICY_OFFSET) == SCHED_OTHER) {
+                attributes.set(ValueLayout.JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+                attributes.set(ValueLayout.JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
+                invokeFunction(SYSCALL, callNumber, threadId, attributes, 0L, 0L);
+            }
+        }
     }
 
     /**

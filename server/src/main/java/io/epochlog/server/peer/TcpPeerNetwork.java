@@ -9,6 +9,7 @@ import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.network.ProtocolVersions;
+import io.epochlog.server.loop.CloseOrder;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
@@ -62,6 +63,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
     /** Binds the peer port and returns its number. Blocks, so the caller is not the state thread. */
     public int bindPort(InetSocketAddress address) {
         Channel listener = Sockets.bindListener(loop, address, "peer.port", this::acceptChannel);
+        CloseOrder.closeFirstAtExit(listener);
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
@@ -147,6 +149,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
     private void registerChannel(PeerChannel connection, Channel channel, @Nullable TlsContext context) {
         connection.attachChannel(channel, context);
         var _ = loop.getNettyLoop().register(channel);
+        CloseOrder.closeFirstAtExit(channel);
     }
 
     private void verifySender(PeerChannel connection, Handshake handshake) {

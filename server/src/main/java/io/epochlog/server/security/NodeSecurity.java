@@ -12,16 +12,19 @@ import static io.epochlog.server.config.SecurityCatalog.SASL_MECHANISMS;
 import static io.epochlog.server.config.SecurityCatalog.SUPER_USERS;
 
 import io.epochlog.kafka.sasl.SecuritySettings;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.config.Setting;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificateExpiry when the first certificate that this node presents expires; {@code Instant.MAX} without TLS
  */
 public record NodeSecurity(
-        @Nullable PeerTls peerTls,
-        @Nullable TlsContext clientTls,
-        SecuritySettings settings,
-        Instant certificateExpiry) {
+        @Nullable PeerTls peerTls, List<ClientPort> clientPorts, SecuritySettings settings, Instant certificateExpiry) {
     private static final String TLS_1_2 = "TLSv1.2";
     private static final String TLS_1_3 = "TLSv1.3";
     /** Only authenticated encryption with forward secrecy. */
@@ -52,20 +52,24 @@ public record NodeSecurity(
             "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
             "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
+    /** One listener for clients, with its address and security. */
+    public record ClientPort(
+            InetSocketAddress address, @Nullable TlsContext tls, ClientListener listener) {}
+
     /** Reads the files that {@code config} names. A controller has no clients, and reads only the peer files. */
     public static NodeSecurity load(NodeConfig config) {
         SecurityFiles files = new SecurityFiles(config);
         PeerTls peerTls = config.getValue(PEER_CERTIFICATE_FILE).isPresent() ? loadPeerTls(files) : null;
         if (!config.isBroker()) {
             return new NodeSecurity(
-                    peerTls, null, SecuritySettings.DISABLED, findExpiry(files, List.of(PEER_CERTIFICATE_FILE)));
+                    peerTls, List.of(), SecuritySettings.DISABLED, findExpiry(files, List.of(PEER_CERTIFICATE_FILE)));
         }
         String bootstrapUser = config.getValue(BOOTSTRAP_USER);
         return new NodeSecurity(
                 peerTls,
-                config.getValue(CLIENT_CERTIFICATE_FILE).isPresent() ? loadClientTls(files) : null,
+                config.mapListeners(NodeSecurity::loadClientPort),
                 new SecuritySettings(
-                        config.authenticatesClients(),
+                        config.enforcesAcls(),
                         config.getValue(SASL_MECHANISMS),
                         config.getValue(SUPER_USERS),
                         bootstrapUser.isEmpty()
@@ -73,7 +77,15 @@ public record NodeSecurity(
                                 : Map.of(
                                         bootstrapUser,
                                         SecuritySettings.createVerifiers(files.readPassword(BOOTSTRAP_PASSWORD_FILE)))),
-                findExpiry(files, List.of(PEER_CERTIFICATE_FILE, CLIENT_CERTIFICATE_FILE)));
+                Collections.min(config.mapListeners((_, listener) -> findExpiry(
+                        new SecurityFiles(listener), List.of(PEER_CERTIFICATE_FILE, CLIENT_CERTIFICATE_FILE)))));
+    }
+
+    private static ClientPort loadClientPort(String name, NodeConfig config) {
+        return new ClientPort(
+                config.getKafkaAddress(),
+                config.getValue(CLIENT_CERTIFICATE_FILE).isPresent() ? loadClientTls(new SecurityFiles(config)) : null,
+                new ClientListener(name, !config.authenticatesClients(), config.getValue(SASL_MECHANISMS)));
     }
 
     private static Instant findExpiry(SecurityFiles files, List<Setting<Optional<Path>>> chainFiles) {

@@ -18,13 +18,13 @@ final class FrozenConnections implements AutoCloseable {
     private final SocketCalls calls = new SocketCalls();
     private final File descriptorDirectory;
     private final int processDescriptor;
-    private final int kafkaPort;
+    private final List<Integer> kafkaPorts;
     private final List<Integer> listeners = new ArrayList<>();
     private final List<Integer> closingSockets = new ArrayList<>();
 
     /** Fails if this process may not duplicate the broker's descriptors. */
-    FrozenConnections(long brokerPid, int kafkaPort) throws IOException {
-        this.kafkaPort = kafkaPort;
+    FrozenConnections(long brokerPid, List<Integer> kafkaPorts) throws IOException {
+        this.kafkaPorts = kafkaPorts;
         descriptorDirectory = new File("/proc/" + brokerPid + "/fd");
         processDescriptor = calls.requireSuccess("pidfd_open", calls.openProcess(brokerPid));
         List<Integer> descriptors = listSocketDescriptors();
@@ -35,11 +35,11 @@ final class FrozenConnections implements AutoCloseable {
                 "pidfd_getfd", calls.duplicateDescriptor(processDescriptor, descriptors.getFirst())));
     }
 
-    /** Sends a FIN on every connection of the Kafka port, and returns their number. */
+    /** Sends a FIN on every connection of the Kafka ports, and returns their number. */
     int disconnectClients() {
         for (int descriptor : listSocketDescriptors()) {
             int socket = calls.duplicateDescriptor(processDescriptor, descriptor);
-            if (calls.getLocalPort(socket) != kafkaPort) {
+            if (!kafkaPorts.contains(calls.getLocalPort(socket))) {
                 calls.closeDescriptor(socket);
             } else if (calls.isListening(socket)) {
                 listeners.add(socket);

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,10 +36,10 @@ public final class Watchdog {
     }
 
     /** Starts the process in the background. A failure is logged, and the broker runs without it. */
-    public void startProcess(EventLoop stateLoop, int kafkaPort) {
+    public void startProcess(EventLoop stateLoop, List<Integer> kafkaPorts) {
         Thread.ofPlatform().daemon().name("watchdog").start(() -> {
             try {
-                Process process = createProcessBuilder(kafkaPort).start();
+                Process process = createProcessBuilder(kafkaPorts).start();
                 SocketCalls.allowDescriptorAccess(process.pid());
                 stateLoop.execute(() -> stateLoop.repeatEveryMs(
                         WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> lines.offer(WatchdogProcess.HEARTBEAT)));
@@ -51,16 +53,18 @@ public final class Watchdog {
         });
     }
 
-    public void trackConnection(Channel channel) {
+    /** Returns what the caller runs once the connection has closed. */
+    public Runnable trackConnection(Channel channel) {
         if (channel.localAddress() instanceof InetSocketAddress localAddress
                 && channel.remoteAddress() instanceof InetSocketAddress clientAddress) {
             String connection = new ConnectionAddresses(localAddress, clientAddress).formatText();
             lines.offer(WatchdogProcess.OPENED_PREFIX + connection);
-            var _ = channel.closeFuture().addListener(_ -> lines.offer(WatchdogProcess.CLOSED_PREFIX + connection));
+            return () -> lines.offer(WatchdogProcess.CLOSED_PREFIX + connection);
         }
+        return () -> {};
     }
 
-    private static ProcessBuilder createProcessBuilder(int kafkaPort) {
+    private static ProcessBuilder createProcessBuilder(List<Integer> kafkaPorts) {
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xms8m",
@@ -78,7 +82,7 @@ public final class Watchdog {
                                 .toString(),
                         WatchdogProcess.class.getName(),
                         Long.toString(ProcessHandle.current().pid()),
-                        Integer.toString(kafkaPort))
+                        kafkaPorts.stream().map(String::valueOf).collect(Collectors.joining(",")))
                 // It outlives the broker, and must not keep the data volume from being unmounted.
                 .directory(new File("/"))
                 .redirectErrorStream(true);

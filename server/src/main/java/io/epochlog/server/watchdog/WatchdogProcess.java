@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,23 +36,28 @@ public final class WatchdogProcess {
 
     private WatchdogProcess() {}
 
-    /** The arguments are the broker's process ID and its Kafka port. */
+    /** The arguments are the broker's process ID and its Kafka ports, separated by commas. */
     public static void main(String[] arguments) throws InterruptedException {
         CompletableFuture<Boolean> completion = new CompletableFuture<>();
         // systemd sends SIGTERM as soon as the broker has ended, which is when its clients still need this process.
         Runtime.getRuntime().addShutdownHook(new Thread(completion::join));
         try {
-            new WatchdogProcess().watchBroker(Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]));
+            new WatchdogProcess()
+                    .watchBroker(
+                            Long.parseLong(arguments[0]),
+                            Arrays.stream(arguments[1].split(","))
+                                    .map(Integer::valueOf)
+                                    .toList());
         } finally {
             completion.complete(true);
         }
     }
 
-    private void watchBroker(long brokerPid, int kafkaPort) throws InterruptedException {
+    private void watchBroker(long brokerPid, List<Integer> kafkaPorts) throws InterruptedException {
         Thread inputThread = Thread.ofPlatform().daemon().start(this::readInput);
         // The broker permits access to its descriptors before it sends anything.
         firstLine.join();
-        try (FrozenConnections frozenConnections = new FrozenConnections(brokerPid, kafkaPort)) {
+        try (FrozenConnections frozenConnections = new FrozenConnections(brokerPid, kafkaPorts)) {
             System.out.println(ACTIVE_REPORT);
             while (!inputThread.join(Duration.ofMillis(HEARTBEAT_INTERVAL_MS))) {
                 int missedCount = missedHeartbeatCount.incrementAndGet();

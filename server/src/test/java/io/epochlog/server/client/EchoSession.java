@@ -13,11 +13,16 @@ final class EchoSession implements ClientSession {
     static final byte FAIL_DECODING = 3;
     static final byte RECORD = 4;
     static final byte FAIL_ENCODING = 5;
+
+    /** The admission of a request of this size causes events. */
+    static final int REPORTED_REQUEST_BYTES = 1_000_001;
+
     private static final int MAX_UNSENT_BYTES = 512 * 1024;
 
     private final ClientConnection connection;
     private final Consumer<Object> eventHandler;
     private boolean writable = true;
+    private boolean reportingAdmission;
 
     EchoSession(ClientConnection connection, Consumer<Object> eventHandler) {
         this.connection = connection;
@@ -66,6 +71,22 @@ final class EchoSession implements ClientSession {
     private void sendResponse(ResponseFrame frame) {
         connection.send(frame);
         connection.flushResponses();
+    }
+
+    @Override
+    public void admitLargeRequest(int sizeBytes, boolean resumed, Runnable onAdmitted) {
+        reportingAdmission = sizeBytes == REPORTED_REQUEST_BYTES;
+        if (reportingAdmission) {
+            eventHandler.accept(resumed ? "resumed" : "admitted");
+        }
+        onAdmitted.run();
+    }
+
+    @Override
+    public void suspendLargeRequest() {
+        if (reportingAdmission) {
+            eventHandler.accept("suspended");
+        }
     }
 
     @Override

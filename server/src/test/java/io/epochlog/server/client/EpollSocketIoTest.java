@@ -37,11 +37,11 @@ class EpollSocketIoTest {
     @Test
     void sendsNothingToTheSocketThatReusesAClosedDescriptor() throws IOException {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            SocketIo closed = new EpollSocketIo(null, Socket.newSocketStream(), null, null);
+            SocketIo closed = createSocketIo(Socket.newSocketStream());
             closed.closeSocket();
             Socket successorSocket = Socket.newSocketStream();
             successorSocket.connect(server.getLocalSocketAddress());
-            SocketIo successor = new EpollSocketIo(null, successorSocket, null, null);
+            SocketIo successor = createSocketIo(successorSocket);
             try (java.net.Socket client = server.accept()) {
                 closed.writeBytes(ByteBuffer.allocateDirect(1).put(0, (byte) 1));
                 successor.writeBytes(ByteBuffer.allocateDirect(1).put(0, (byte) 2));
@@ -61,5 +61,29 @@ class EpollSocketIoTest {
         channel.pipeline().addLast(new ChannelOutboundHandlerAdapter());
         assertThat(clientLoop.createSocketIo(channel, null)).isInstanceOf(ChannelSocketIo.class);
         channel.fd().close();
+    }
+
+    @Test
+    void leavesQuickAckModeWithALateResponse() throws Exception {
+        int tcpLevel = 6;
+        int quickAckOption = 12;
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Socket socket = Socket.newSocketStream();
+            socket.connect(server.getLocalSocketAddress());
+            SocketIo io = createSocketIo(socket);
+            try (java.net.Socket client = server.accept()) {
+                client.getOutputStream().write(1);
+                Thread.sleep(100);
+                assertThat(socket.getIntOpt(tcpLevel, quickAckOption)).isEqualTo(1);
+                io.writeBytes(ByteBuffer.allocateDirect(1));
+                assertThat(socket.getIntOpt(tcpLevel, quickAckOption)).isZero();
+                io.closeSocket();
+            }
+        }
+    }
+
+    private SocketIo createSocketIo(Socket socket) {
+        IoLoop loop = fixture.startLoop(Transport.EPOLL);
+        return new EpollSocketIo(loop, new ReadySockets(loop), socket, null, null);
     }
 }

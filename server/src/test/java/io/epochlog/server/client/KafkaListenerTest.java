@@ -4,7 +4,9 @@ import static io.epochlog.server.LoopFixture.runOnLoop;
 import static io.epochlog.server.LoopFixture.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.sasl.SecuritySettings;
 import io.epochlog.kafka.session.ClientConnection;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Transport;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,9 +24,12 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +48,7 @@ class KafkaListenerTest {
     private final LoopFixture fixture = new LoopFixture();
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     private final List<Socket> sockets = new ArrayList<>();
+    private final Set<SocketAddress> trackedAddresses = ConcurrentHashMap.newKeySet();
     private final IoLoop stateLoop;
     private final List<IoLoop> networkLoops;
     private int port;
@@ -77,13 +84,30 @@ class KafkaListenerTest {
             random.nextBytes(request);
             requests.add(request);
         }
-        CompletableFuture<Void> sender = CompletableFuture.runAsync(
-                () -> requests.forEach(request -> sendRequest(socket, request)), Thread::startVirtualThread);
+        assertEchoedInOrder(socket, requests);
+    }
 
-        for (byte[] expected : requests) {
-            assertThat(readResponse(socket)).isEqualTo(expected);
+    /** A network thread forwards the requests with a Fetch header undecoded, and decodes the others itself. */
+    @Test
+    void keepsForwardedAndDecodedRequestsInOrder() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        Random random = new Random(1);
+        List<byte[]> requests = new ArrayList<>();
+        for (int index = 0; index < 3000; index++) {
+            byte[] request = new byte[10 + random.nextInt(index % 20 == 0 ? 100_000 : 3_000)];
+            random.nextBytes(request);
+            if (random.nextInt(4) != 0) {
+                // Fetch version 4, the correlation ID, and an empty client ID.
+                ByteBuffer.wrap(request)
+                        .putShort((short) 1)
+                        .putShort((short) 4)
+                        .putInt(index)
+                        .putShort((short) 0);
+            }
+            requests.add(request);
         }
-        sender.join();
+        assertEchoedInOrder(socket, requests);
     }
 
     /** The socket's buffers fill, so a direct write is partial, and later responses must wait behind its remainder. */
@@ -248,15 +272,86 @@ class KafkaListenerTest {
         assertThat(event.equals("unwritable") ? takeNext(events) : event).isEqualTo("closed");
     }
 
+    @Test
+    void answersAllSocketsOfOnePoll() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        for (int count = 0; count < 70; count++) {
+            assertAnswers(connect());
+        }
+        CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+        (networkLoops.isEmpty() ? stateLoop : networkLoops.getFirst()).execute(stallEnd::join);
+        for (byte index = 0; index < sockets.size(); index++) {
+            sendRequest(sockets.get(index), (byte) 7, index);
+        }
+        stallEnd.complete(null);
+
+        for (byte index = 0; index < sockets.size(); index++) {
+            assertThat(readResponse(sockets.get(index))).containsExactly(7, index);
+        }
+    }
+
+    @Test
+    void largeRequestIsSuspendedAtEachStallAndArrivesWhole() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        socket.setTcpNoDelay(true);
+        byte[] request = new byte[EchoSession.REPORTED_REQUEST_BYTES];
+        new Random(1).nextBytes(request);
+        socket.getOutputStream().write(encodeInt(request.length));
+        assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("admitted", "suspended");
+        for (int offset = 0; offset < 300; offset += 100) {
+            socket.getOutputStream().write(request, offset, 100);
+            assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("resumed", "suspended");
+        }
+
+        socket.getOutputStream().write(request, 300, request.length - 300);
+        assertThat(readResponse(socket)).isEqualTo(request);
+        assertAnswers(socket);
+    }
+
+    @Test
+    void largeRequestOfLiveClientIsNotSuspendedWhileBuffersAreFilling() throws Exception {
+        startListener(new ClientLimits(MIB, 10, 2 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        Socket live = connect();
+        live.getOutputStream().write(encodeInt(EchoSession.REPORTED_REQUEST_BYTES));
+        assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("admitted", "suspended");
+        connect()
+                .getOutputStream()
+                .write(ByteBuffer.allocate(MIB / 2).putInt(MIB).array());
+        // Each round trip takes at least one poll, in which the broker also reads that incomplete request.
+        Socket other = connect();
+        for (int count = 0; count < 200; count++) {
+            assertAnswers(other);
+        }
+
+        live.getOutputStream().write(0);
+        assertThat(takeNext(events)).isEqualTo("resumed");
+        assertThat(events.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
+    void tellsItsTrackerOfEachClosedConnection() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket open = connect();
+        Socket closed = connect();
+        assertAnswers(open);
+        assertAnswers(closed);
+        closed.close();
+
+        assertThat(takeNext(events)).isEqualTo("closed");
+        assertThat(trackedAddresses).containsExactly(open.getLocalSocketAddress());
+    }
+
     private void startListener(ClientLimits limits) {
-        port = new KafkaListener(
-                        stateLoop,
-                        networkLoops,
-                        limits,
-                        null,
-                        new PrometheusMetrics(0),
-                        link -> new EchoSession(link, events::add))
-                .bindPort(LoopFixture.ANY_LOOPBACK_PORT);
+        KafkaListener listener = new KafkaListener(
+                stateLoop, networkLoops, limits, new PrometheusMetrics(0), link -> new EchoSession(link, events::add));
+        listener.setConnectionTracker(channel -> {
+            SocketAddress address = channel.remoteAddress();
+            trackedAddresses.add(address);
+            return () -> trackedAddresses.remove(address);
+        });
+        port = listener.bindPort(
+                LoopFixture.ANY_LOOPBACK_PORT, null, ClientListener.createDefault(SecuritySettings.DISABLED));
     }
 
     private Socket connect() throws IOException {
@@ -269,6 +364,16 @@ class KafkaListenerTest {
     private void assertClosed(Socket socket) throws Exception {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
         assertThat(takeNext(events)).isEqualTo("closed");
+    }
+
+    private static void assertEchoedInOrder(Socket socket, List<byte[]> requests) throws IOException {
+        CompletableFuture<Void> sender = CompletableFuture.runAsync(
+                () -> requests.forEach(request -> sendRequest(socket, request)), Thread::startVirtualThread);
+
+        for (byte[] expected : requests) {
+            assertThat(readResponse(socket)).isEqualTo(expected);
+        }
+        sender.join();
     }
 
     private static void assertAnswers(Socket socket) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.kafka.session.KafkaApiSettings;
+import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
@@ -26,7 +27,7 @@ class NodeConfigTest {
     Path directory;
 
     private NodeConfig readConfig(String text) throws IOException {
-        return NodeConfig.readFile(Files.writeString(directory.resolve("node.properties"), text));
+        return NodeConfig.readConfig(Files.writeString(directory.resolve("node.properties"), text), Map.of());
     }
 
     @Test
@@ -131,5 +132,44 @@ class NodeConfigTest {
         assertThat(Files.readString(Path.of("../docs/configuration.md")))
                 .withFailMessage("docs/configuration.md must end with the table in %s", expectedTable.toAbsolutePath())
                 .endsWith(Catalog.formatTable());
+    }
+
+    @Test
+    void environmentOverridesFileOrReplacesIt() throws IOException {
+        Path file = Files.writeString(directory.resolve("node.properties"), BROKER);
+        assertThat(NodeConfig.readConfig(
+                                file, Map.of("EPOCHLOG_CONFIG_NODE_ID", " 4 ", "EPOCHLOG_JVM_OPTIONS", "-Xmx1g"))
+                        .getNodeId())
+                .isEqualTo(4);
+        assertThatThrownBy(() -> NodeConfig.readConfig(file, Map.of("EPOCHLOG_CONFIG_KAFKA_PROT", "4")))
+                .hasMessageContainingAll("EPOCHLOG_CONFIG_*", "did you mean kafka.port?");
+        assertThatThrownBy(() -> NodeConfig.readConfig(null, Map.of()))
+                .hasMessageContainingAll("no --config", "node.id is required");
+    }
+
+    @Test
+    void advertisesEachListener() throws IOException {
+        BrokerProfile profile = readConfig(
+                        BROKER
+                                + "advertised.kafka.port=19092\nlistener.outside.port=9095\nlistener.outside.advertised.host=gateway.test\nlistener.outside.advertised.port=443\nlistener.local.port=9096")
+                .getBrokerProfile();
+        assertThat(profile.listenerEndpoints())
+                .isEqualTo(
+                        Map.of("outside", new Endpoint("gateway.test", 443), "local", new Endpoint("127.0.0.1", 9096)));
+        assertThat(profile.kafkaEndpoint()).isEqualTo(new Endpoint("127.0.0.1", 19_092));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        listener.a.prot=1 | unknown key listener.a.prot
+        listener.a.host=127.0.0.2 | listener.a.port is required
+        listener.a.port=9092 | must differ
+        listener.a.port=70000 | listener.a.port=70000 is invalid
+        listener.a.port=1;listener.a.sasl.mechanisms=PLAIN | needs listener.a.tls.certificate.file
+        listener.a.port=1;listener.a.host=0.0.0.0 | listener.a.host=0.0.0.0 is beyond loopback
+        """)
+    void refusesInvalidListener(String entries, String expectedMessage) {
+        assertThatThrownBy(() -> readConfig(BROKER + entries.replace(';', '\n')))
+                .hasMessageContaining(expectedMessage);
     }
 }

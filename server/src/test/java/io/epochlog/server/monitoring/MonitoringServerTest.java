@@ -1,10 +1,12 @@
 package io.epochlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.ThreadLoop;
+import java.io.File;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -101,5 +103,17 @@ class MonitoringServerTest {
     @Test
     void escapesTextThatCouldForgeLogLines() {
         assertThat(Logging.escapeText("größe\r\nINFO \033[2J")).isEqualTo("größe\\u000d\\u000aINFO \\u001b[2J");
+    }
+
+    @Test
+    void scrapesAtALowerPriority() throws Exception {
+        metrics.registerGaugeFamily(
+                new GaugeFamily("nice", "Test.", List.of(), Runnable::run, sink -> sink.addSample(readNiceValue())));
+        assertThat(getPath("/metrics").body()).contains("epochlog_nice " + Math.min(19, readNiceValue() + 7) + ".0");
+    }
+
+    private static int readNiceValue() {
+        String status = contentOf(new File("/proc/thread-self/stat"));
+        return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16]);
     }
 }

@@ -7,6 +7,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,7 +33,9 @@ public final class CommittedLog {
     /** The history of the latest leader that committed. Unlike the batches, it has no gaps. */
     private final EpochHistory committedHistory = new EpochHistory();
 
+    private final ObservedEpochs observedEpochs = new ObservedEpochs();
     private final RemovedRecords removedRecords;
+    private final CompactionChecker compaction;
     private long endOffset;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
@@ -43,6 +46,7 @@ public final class CommittedLog {
         this.partitionId = partitionId;
         this.hasRecordIds = hasRecordIds;
         removedRecords = new RemovedRecords(partitionId);
+        compaction = new CompactionChecker(partitionId);
     }
 
     /** Returns the highest high watermark of any leader. */
@@ -52,6 +56,15 @@ public final class CommittedLog {
 
     public long getHighestLogStartOffset() {
         return highestLogStartOffset;
+    }
+
+    /** Returns an offset from which neither retention nor compaction has removed a record. */
+    public long getFirstRetainedOffset() {
+        return Math.max(highestLogStartOffset, compaction.getHighestPoint());
+    }
+
+    public CompactionChecker getCompaction() {
+        return compaction;
     }
 
     public RemovedRecords getRemovedRecords() {
@@ -104,6 +117,15 @@ public final class CommittedLog {
         }
     }
 
+    void recordEpochs(PartitionLog log) {
+        observedEpochs.recordEpochs(log.getEpochHistory());
+    }
+
+    /** Returns the history of {@code log} in a form that answers every lookup at once. */
+    public EpochHistory getWholeHistory(PartitionLog log) {
+        return observedEpochs.expandHistory(log.getEpochHistory());
+    }
+
     public void recordCommit(EpochHistory leaderHistory, long highWatermark) {
         int epoch = leaderHistory.getLastEpoch();
         if (epoch > committedHistory.getLastEpoch()) {
@@ -121,7 +143,8 @@ public final class CommittedLog {
     /** Checks that a replica whose log ended at {@code oldEnd} keeps what that epoch's leader committed of it (P1). */
     public void checkTruncation(String source, LogPosition oldEnd, long newEndOffset) {
         long committedOffset = Math.min(oldEnd.offset(), highWatermarksByEpoch.getOrDefault(oldEnd.epoch(), 0L));
-        if (newEndOffset < committedOffset) {
+        // A replica that ends below the horizon of a compacted log starts again.
+        if (newEndOffset < committedOffset && oldEnd.offset() >= compaction.getHighestHorizon()) {
             throw createViolation(
                     "P1",
                     source + " truncated to offset=" + newEndOffset + ", but held committed records up to offset="
@@ -135,7 +158,7 @@ public final class CommittedLog {
             throw createViolation(
                     "P1",
                     "leader=" + brokerId + " with history="
-                            + log.getEpochHistory().getEntries() + " and logEndOffset=" + log.getLogEndOffset()
+                            + getWholeHistory(log).getEntries() + " and logEndOffset=" + log.getLogEndOffset()
                             + " lacks records committed up to offset=" + endOffset);
         }
     }
@@ -153,7 +176,8 @@ public final class CommittedLog {
     }
 
     /** Adds committed batches that {@code source} holds or served. */
-    public void recordBatches(ByteBuffer batches, String source) {
+    public void recordBatches(ByteBuffer storedBatches, String source) {
+        ByteBuffer batches = compaction.restoreOriginals(storedBatches, source);
         for (int position = batches.position(); position < batches.limit(); ) {
             ByteBuffer bytes = batches.slice(position, BatchHeader.getBatchSize(batches, position));
             position += bytes.limit();
@@ -223,7 +247,16 @@ public final class CommittedLog {
         if (hasRecordIds) {
             for (Record record :
                     MemoryRecords.readableRecords(batch.bytes().duplicate()).records()) {
-                recordValue(record.offset(), record.value().getLong(), source);
+                // TransactionChecker covers transactional records, which an aborted transaction can share with a later
+                // one.
+                boolean transactional = TransactionBatches.isTransactional(batch.bytes(), 0);
+                recordValue(
+                        record.offset(),
+                        transactional
+                                ? Long.MIN_VALUE + record.offset()
+                                : (record.hasValue() ? record.value() : ByteBuffer.wrap(record.headers()[0].value()))
+                                        .getLong(),
+                        source);
             }
         }
     }
@@ -241,7 +274,7 @@ public final class CommittedLog {
     /** Returns the first committed offset at which {@code log} ends or has another epoch than the committed history. */
     private long findCommonEndOffset(PartitionLog log) {
         long limit = Math.min(endOffset, log.getLogEndOffset());
-        EpochHistory history = log.getEpochHistory();
+        EpochHistory history = getWholeHistory(log);
         return Stream.concat(history.getEntries().stream(), committedHistory.getEntries().stream())
                 .mapToLong(EpochEntry::startOffset)
                 .filter(offset -> findEpochAt(history, offset) != committedHistory.findEpochAt(offset))

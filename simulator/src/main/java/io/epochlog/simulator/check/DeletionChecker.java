@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -61,15 +62,8 @@ public final class DeletionChecker {
         }
     }
 
-    /** Notes the batches from {@code offset} on, which a leader has just appended. */
-    void recordAppends(PartitionLog log, long offset) {
-        long readOffset = Math.max(offset, log.getLogStartOffset());
-        ByteBuffer batches = readOffset < log.getLogEndOffset()
-                ? log.readCached(readOffset, log.getLogEndOffset(), Integer.MAX_VALUE)
-                : null;
-        if (batches == null) {
-            return;
-        }
+    /** Notes batches that a leader has just appended. */
+    void recordAppends(PartitionLog log, ByteBuffer batches) {
         for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
             getLog(log.getPartitionId())
                     .getBatches(batch.partitionLeaderEpoch())
@@ -83,14 +77,13 @@ public final class DeletionChecker {
         }
     }
 
-    void checkLogStart(String source, PartitionLog log) {
+    void checkLogStart(String source, PartitionLog log, EpochHistory history) {
         long startOffset = log.getLogStartOffset();
         ObservedLog observed = getLog(log.getPartitionId());
         Map<TopicConfig, Long> endTimes =
                 settingsEndTimes.get(log.getPartitionId().topicId());
-        Map.Entry<Long, Batch> lastDeleted = observed.getBatches(
-                        log.getEpochHistory().findEpochAt(startOffset - 1))
-                .lowerEntry(startOffset);
+        Map.Entry<Long, Batch> lastDeleted =
+                observed.getBatches(history.findEpochAt(startOffset - 1)).lowerEntry(startOffset);
         if (endTimes == null || lastDeleted == null || startOffset <= observed.requestedOffset) {
             return;
         }

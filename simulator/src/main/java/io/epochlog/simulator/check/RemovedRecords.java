@@ -21,7 +21,7 @@ public final class RemovedRecords {
     private final PartitionId partitionId;
     private final NavigableMap<Long, RemovedBatch> batchesByOffset = new TreeMap<>();
 
-    /** The highest log start of any log, by the last epoch of that log. */
+    /** The highest log start or compaction point of any log, by the last epoch of that log. */
     private final NavigableMap<Integer, Long> logStartsByEpoch = new TreeMap<>();
 
     RemovedRecords(PartitionId partitionId) {
@@ -61,8 +61,10 @@ public final class RemovedRecords {
     }
 
     void recordLogStart(PartitionLog log) {
-        if (log.getLogStartOffset() > 0) {
-            logStartsByEpoch.merge(log.getEpochHistory().getLastEpoch(), log.getLogStartOffset(), Math::max);
+        long offset =
+                Math.max(log.getLogStartOffset(), log.getCompaction().getState().point());
+        if (offset > 0) {
+            logStartsByEpoch.merge(log.getEpochHistory().getLastEpoch(), offset, Math::max);
         }
     }
 

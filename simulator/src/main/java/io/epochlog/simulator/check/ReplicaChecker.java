@@ -10,8 +10,10 @@ import io.epochlog.replication.PartitionLeader;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CompactionState;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.file.FileIo;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,19 +74,48 @@ public final class ReplicaChecker {
      * @return false if a read failed, as when it found damage, or a replica does not hold the whole committed log yet
      */
     public boolean verifyWholeLogs() {
+        Map<PartitionId, List<CompactionChecker.ReplicaContent>> contents = new LinkedHashMap<>();
         for (SimulatedBroker broker : List.copyOf(cluster.getRunningBrokers())) {
             for (PartitionId partitionId : broker.node().getStore().listPartitions()) {
                 PartitionLog log = broker.findLog(partitionId);
-                if (log == null || !broker.node().isServing() || !verifyWholeLog(broker, log)) {
+                if (log == null
+                        || !broker.node().isServing()
+                        || !verifyWholeLog(
+                                broker, log, contents.computeIfAbsent(partitionId, _ -> new ArrayList<>()))) {
                     return false;
                 }
             }
         }
-        return true;
+        return contents.entrySet().stream().allMatch(entry -> {
+            CommittedLog committed = getCommittedLog(entry.getKey());
+            return committed.getCompaction().verifyReplicas(entry.getValue(), committed.getForcedEpoch() >= 0);
+        });
     }
 
-    private boolean verifyWholeLog(SimulatedBroker broker, PartitionLog log) {
+    /** The other checks reconstruct archived epochs from what replicas once had in memory, and so do not see a wrong archive. */
+    private boolean verifyArchivedEpochs(SimulatedBroker broker, PartitionLog log) {
         CommittedLog committed = getCommittedLog(log.getPartitionId());
+        List<Boolean> results = new ArrayList<>();
+        log.runWithEpochHistory(
+                () -> results.add(log.getEpochHistory()
+                        .getEntries()
+                        .equals(committed.getWholeHistory(log).getEntries())),
+                () -> {});
+        cluster.getSimulation().tryRunUntil(() -> !results.isEmpty(), 1_000);
+        if (results.contains(false)) {
+            throw committed.createViolation(
+                    "P3",
+                    "broker=" + broker.getBrokerId() + " has an archive that differs from history="
+                            + committed.getWholeHistory(log).getEntries());
+        }
+        return !results.isEmpty();
+    }
+
+    private boolean verifyWholeLog(
+            SimulatedBroker broker, PartitionLog log, List<CompactionChecker.ReplicaContent> contents) {
+        CommittedLog committed = getCommittedLog(log.getPartitionId());
+        CompactionState compaction = log.getCompaction().getState();
+        List<ByteBuffer> parts = new ArrayList<>();
         long endOffset = committed.getEndOffset();
         for (long offset = 0; (offset = Math.max(offset, log.getLogStartOffset())) < endOffset; ) {
             if (!broker.node().isServing() || log.getHighWatermark() < endOffset) {
@@ -108,8 +139,17 @@ public final class ReplicaChecker {
             }
             committed.recordBatches(batches, "the disk of broker=" + broker.getBrokerId());
             offset = BatchHeader.findEndOffset(batches);
+            parts.add(batches);
         }
-        return true;
+        if (!verifyArchivedEpochs(broker, log)) {
+            return false;
+        }
+        contents.add(new CompactionChecker.ReplicaContent(
+                "broker=" + broker.getBrokerId(),
+                log.getLogStartOffset(),
+                compaction,
+                FileIo.concatenateBuffers(parts)));
+        return !compaction.isPassDue() && compaction.equals(log.getCompaction().getState());
     }
 
     private BrokerView createView(SimulatedBroker broker, MetadataImage image, @Nullable BrokerView previous) {
@@ -196,22 +236,32 @@ public final class ReplicaChecker {
             committed = partition.committed;
             name = "broker=" + broker.getBrokerId();
             end = log.getEndPosition();
-            recordEvent("opens with history=" + log.getEpochHistory().getEntries() + " logStart="
+            committed.recordEpochs(log);
+            recordEvent("opens with history=" + log.getEpochHistory().getResidentEntries() + " logStart="
                     + log.getLogStartOffset() + " highWatermark=" + log.getHighWatermark() + " end=" + end);
         }
 
         void checkState() {
             LogPosition newEnd = log.getEndPosition();
             LogPosition newDurable = log.getDurablePosition();
+            if (newEnd.epoch() != end.epoch()) {
+                committed.recordEpochs(log);
+            }
             committed.recordLogStart(log.getLogStartOffset());
             if (leader != null && newEnd.offset() > end.offset()) {
-                deletionChecker.recordAppends(log, end.offset());
+                recordAppends(Math.max(end.offset(), log.getLogStartOffset()));
             }
+            committed.getCompaction().recordState(log.getCompaction().getState());
             if (log.getLogStartOffset() != checkedLogStartOffset) {
                 checkedLogStartOffset = log.getLogStartOffset();
-                deletionChecker.checkLogStart(name, log);
+                deletionChecker.checkLogStart(name, log, committed.getWholeHistory(log));
             }
             committed.getRemovedRecords().recordLogStart(log);
+            // The other checks take a pruned epoch from the committed history, and so would not notice this.
+            if (log.getEpochHistory().getStartOffset() > log.getLogStartOffset()) {
+                throw committed.createViolation(
+                        "P3", name + " has pruned the epoch at logStartOffset=" + log.getLogStartOffset());
+            }
             // After a forced election, an epoch can commit at a high watermark that the leader had before.
             int commitEpoch = leader != null && leader.isEpochCommitted() ? leader.getEpoch() : -1;
             if (newEnd.equals(end)
@@ -239,6 +289,16 @@ public final class ReplicaChecker {
             checkCommittedPrefix();
         }
 
+        private void recordAppends(long offset) {
+            ByteBuffer batches = offset < log.getLogEndOffset()
+                    ? log.readCached(offset, log.getLogEndOffset(), Integer.MAX_VALUE)
+                    : null;
+            if (batches != null) {
+                deletionChecker.recordAppends(log, batches);
+                committed.getCompaction().recordAppends(batches);
+            }
+        }
+
         private void checkLeader(PartitionLeader leader) {
             int forcedEpoch = Objects.requireNonNull(state).lastForcedEpoch();
             if (forcedEpoch > committed.getForcedEpoch()) {
@@ -261,7 +321,7 @@ public final class ReplicaChecker {
                     throw committed.createViolation(
                             "P1", name + " committed offset=" + highWatermark + " with durableOffsets=" + offsets);
                 }
-                committed.recordCommit(log.getEpochHistory(), highWatermark);
+                committed.recordCommit(committed.getWholeHistory(log), highWatermark);
             }
         }
 

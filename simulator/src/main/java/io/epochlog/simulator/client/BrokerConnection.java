@@ -59,8 +59,14 @@ final class BrokerConnection implements ClientConnection {
         callsAtClient.add(call);
         deliverToBroker(() -> {
             callsAtBroker.add(call);
+            handler.inspectArrival(broker);
             handleRequest(encoded.payload());
         });
+    }
+
+    /** Makes what is sent from now on arrive after {@code minDelayNanos} at the earliest. */
+    void delayArrivals(long minDelayNanos) {
+        lastArrivalNanos = Math.max(lastArrivalNanos, simulation.getNowNanos() + minDelayNanos);
     }
 
     /** Closes the connection at the client, and fails its open calls. */

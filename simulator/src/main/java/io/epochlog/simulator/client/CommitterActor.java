@@ -48,6 +48,11 @@ public final class CommitterActor extends ClientActor {
     }
 
     @Override
+    public boolean dependsOnCoordinator() {
+        return true;
+    }
+
+    @Override
     public String toString() {
         return "group=" + groupId + " with acknowledgedOffset=" + acknowledgedOffset + " and lastReadOffset="
                 + lastReadOffset;

@@ -1,7 +1,9 @@
 package io.epochlog.simulator.client;
 
 import io.epochlog.simulator.check.CommittedLog;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -18,6 +20,12 @@ final class ConflictCheck {
 
     /** The producer epochs that continued after a final error, with skipped or reused sequences. */
     private final Set<Integer> discontinuousEpochs = new LinkedHashSet<>();
+
+    private final Map<SentBatch, Long> lastArrivalIndexes = new HashMap<>();
+    private long arrivalCount;
+
+    /** When a request reached a broker: its index among the producer's arrivals, and that broker's log end offset. */
+    record Arrival(long index, long logEndOffset) {}
 
     /** One numbering of a batch. A renumbered batch keeps its {@code firstRecordId} and {@code createdMs}. */
     record SentBatch(long firstRecordId, long createdMs, int epoch, int firstSequence, int recordCount) {
@@ -37,6 +45,11 @@ final class ConflictCheck {
         sentBatches.add(batch);
     }
 
+    Arrival recordArrival(SentBatch batch, long logEndOffset) {
+        lastArrivalIndexes.put(batch, arrivalCount);
+        return new Arrival(arrivalCount++, logEndOffset);
+    }
+
     /** Notes that a later batch was retried while {@code batch} was unacknowledged, so that a leader may skip it. */
     void recordOvertaking(SentBatch batch) {
         overtakenBatches.add(batch);
@@ -48,15 +61,18 @@ final class ConflictCheck {
     }
 
     /** {@code hasUnknownRecords} means that the leader can hold sent batches that {@code committed} lacks. */
-    boolean isConflictPossible(SentBatch batch, boolean hasUnknownRecords) {
+    boolean isConflictPossible(SentBatch batch, Arrival arrival, boolean hasUnknownRecords) {
         boolean skipped = overtakenBatches.contains(batch) && (hasUnknownRecords || hasStoredSuccessor(batch));
         boolean storedInLowerEpoch = wasSentInLowerEpoch(batch) && (hasUnknownRecords || isStored(batch));
-        return skipped || storedInLowerEpoch || mayPrecedeSkippedSequences(batch) || needsDeletedRecords(batch);
+        return skipped
+                || storedInLowerEpoch
+                || mayPrecedeSkippedSequences(batch)
+                || needsDeletedRecords(batch, arrival);
     }
 
     /** Lists the latest batches with their committed offsets, for the report of a violation. */
     String describeBatches() {
-        return "logStartOffset=" + committed.getHighestLogStartOffset()
+        return "firstRetainedOffset=" + committed.getFirstRetainedOffset()
                 + sentBatches.stream()
                         .skip(Math.max(0, sentBatches.size() - DESCRIBED_BATCH_COUNT))
                         .map(batch -> "%n  %s offset=%d".formatted(batch, committed.findOffset(batch.firstRecordId())))
@@ -80,21 +96,28 @@ final class ConflictCheck {
     }
 
     /** Returns whether only a comparison with deleted records could tell if the log has held {@code batch}. */
-    private boolean needsDeletedRecords(SentBatch batch) {
+    private boolean needsDeletedRecords(SentBatch batch, Arrival arrival) {
         if (isDeleted(batch)) {
             return isDiscontinuous(batch.epoch());
         }
         // Retention can delete a record in the step in which it commits, before any checker has read it.
-        boolean hasUnknownDeletions = !committed.knowsAllRecordsBelow(committed.getHighestLogStartOffset());
+        boolean hasUnknownDeletions = !committed.knowsAllRecordsBelow(committed.getFirstRetainedOffset());
         if (hasUnknownDeletions && !isStored(batch) && isDiscontinuous(batch.epoch())) {
             return true;
         }
         boolean hasRetainedPredecessor = sentBatches.stream()
+                .filter(other -> !isAppendedByLaterRequest(other, arrival))
                 .anyMatch(other -> other.createdMs() < batch.createdMs() && isStored(other) && !isDeleted(other));
         return sentBatches.stream()
                 .filter(other -> isStored(other) ? isDeleted(other) : hasUnknownDeletions)
                 .anyMatch(other ->
                         batch.reusesSequencesOf(other) || (other.epoch() < batch.epoch() && !hasRetainedPredecessor));
+    }
+
+    /** A final error can wait for a commit, so a delayed request can append {@code batch} between the decision and the response. */
+    private boolean isAppendedByLaterRequest(SentBatch batch, Arrival arrival) {
+        return lastArrivalIndexes.getOrDefault(batch, -1L) > arrival.index()
+                && committed.findOffset(batch.firstRecordId()) >= arrival.logEndOffset();
     }
 
     /** A forced election can remove sequences from any epoch. */
@@ -107,6 +130,6 @@ final class ConflictCheck {
     }
 
     private boolean isDeleted(SentBatch batch) {
-        return isStored(batch) && committed.findOffset(batch.firstRecordId()) < committed.getHighestLogStartOffset();
+        return isStored(batch) && committed.findOffset(batch.firstRecordId()) < committed.getFirstRetainedOffset();
     }
 }

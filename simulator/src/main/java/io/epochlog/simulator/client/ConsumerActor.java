@@ -51,6 +51,9 @@ public final class ConsumerActor extends ClientActor {
     /** The epoch of each consumed record, up to the position. */
     private final NavigableMap<Long, Integer> consumedEpochs = new TreeMap<>();
 
+    /** The epoch by last offset of each batch that compaction had removed between the consumed records. */
+    private final NavigableMap<Long, Integer> compactedEpochs = new TreeMap<>();
+
     private long position;
     private int positionEpoch = -1;
     private int validatedEpoch = -1;
@@ -151,6 +154,7 @@ public final class ConsumerActor extends ClientActor {
             position = offset;
             positionEpoch = -1;
             consumedEpochs.clear();
+            compactedEpochs.clear();
         });
     }
 
@@ -215,14 +219,9 @@ public final class ConsumerActor extends ClientActor {
         }
         PartitionLog log = leadership.getLog();
         long firstKnownOffset = consumedEpochs.firstKey();
-        long expectedOffset = firstKnownOffset;
-        for (Map.Entry<Long, Integer> record : consumedEpochs.descendingMap().entrySet()) {
-            if (record.getKey() < log.getLogEndOffset()
-                    && committed.findEpochAt(log.getEpochHistory(), record.getKey()) == record.getValue()) {
-                expectedOffset = record.getKey() + 1;
-                break;
-            }
-        }
+        long expectedOffset = Math.max(
+                firstKnownOffset,
+                Math.max(findAgreementEnd(consumedEpochs, log), findAgreementEnd(compactedEpochs, log)));
         if ((Math.max(offset, firstKnownOffset) != expectedOffset
                         && !isAnswerForLostLineage(broker, leadership, offset))
                 || (offset < position && committed.getForcedEpoch() < 0)) {
@@ -230,8 +229,19 @@ public final class ConsumerActor extends ClientActor {
                     "P3",
                     this + " with epoch=" + positionEpoch + " was told to continue at offset=" + offset
                             + ", but agrees with history="
-                            + log.getEpochHistory().getEntries() + " up to offset=" + expectedOffset);
+                            + committed.getWholeHistory(log).getEntries() + " up to offset=" + expectedOffset);
         }
+    }
+
+    /** Returns the offset after the last entry of {@code epochsByOffset} that {@code log} also has, or -1. */
+    private long findAgreementEnd(NavigableMap<Long, Integer> epochsByOffset, PartitionLog log) {
+        for (Map.Entry<Long, Integer> record : epochsByOffset.descendingMap().entrySet()) {
+            if (record.getKey() < log.getLogEndOffset()
+                    && committed.findEpochAt(committed.getWholeHistory(log), record.getKey()) == record.getValue()) {
+                return record.getKey() + 1;
+            }
+        }
+        return -1;
     }
 
     /** R16: after a recovery of the metadata, an epoch that a forced election removed may be unknown, and diverges at the log start. */
@@ -241,7 +251,8 @@ public final class ConsumerActor extends ClientActor {
                 && positionEpoch
                         < Generations.getFirstEpoch(
                                 broker.node().getController().getImage().getGeneration())
-                && log.getEpochHistory()
+                && committed
+                                .getWholeHistory(log)
                                 .findEpochEnd(positionEpoch, log.getLogEndOffset())
                                 .epoch()
                         != positionEpoch
@@ -259,6 +270,7 @@ public final class ConsumerActor extends ClientActor {
             divergenceCount++;
             position = offset;
             consumedEpochs.tailMap(offset).clear();
+            compactedEpochs.tailMap(offset).clear();
         }
         positionEpoch =
                 consumedEpochs.isEmpty() ? epoch : consumedEpochs.lastEntry().getValue();
@@ -305,6 +317,7 @@ public final class ConsumerActor extends ClientActor {
 
     private final class FetchAttempt implements ResponseHandler<FetchResponseData> {
         private final KnownLeader leader;
+        private final Map<Long, Integer> omittedEpochs = new TreeMap<>();
         private boolean completed;
 
         FetchAttempt(KnownLeader leader) {
@@ -352,6 +365,7 @@ public final class ConsumerActor extends ClientActor {
                             partition.divergingEpoch().endOffset(),
                             partition.divergingEpoch().epoch());
                 }
+                compactedEpochs.putAll(omittedEpochs);
                 MemoryRecords.readableRecords(getBatches(partition)).batches().forEach(batch -> {
                     positionEpoch = batch.partitionLeaderEpoch();
                     position = Math.max(position, batch.baseOffset());
@@ -372,10 +386,15 @@ public final class ConsumerActor extends ClientActor {
                 if (GapBatches.isGapBatch(batches, index)) {
                     throw committed.createViolation("P3", "a fetch returned a gap batch at offset=" + expectedOffset);
                 }
-                if (!isGap(expectedOffset, BatchHeader.getBaseOffset(batches, index))
+                if (!isGap(
+                                Math.max(
+                                        expectedOffset,
+                                        committed.getCompaction().getHighestPoint()),
+                                BatchHeader.getBaseOffset(batches, index))
                         || BatchHeader.getEndOffset(batches, index) <= expectedOffset) {
                     throw committed.createViolation("P3", "a fetch skipped or repeated offset=" + expectedOffset);
                 }
+                recordOmittedRange(broker, expectedOffset, BatchHeader.getBaseOffset(batches, index));
                 expectedOffset = BatchHeader.getEndOffset(batches, index);
             }
             // A forced leader may serve a prefix that an earlier forced election has voided, before its epoch starts.
@@ -391,6 +410,16 @@ public final class ConsumerActor extends ClientActor {
             }
             if (confirmed && committed.coversEpoch(leader.epoch())) {
                 committed.recordBatches(batches, "a fetch from broker=" + broker.getBrokerId());
+            }
+        }
+
+        /** The position moves past compacted batches, so logs can diverge after one that the consumer never received. */
+        private void recordOmittedRange(SimulatedBroker broker, long startOffset, long endOffset) {
+            PartitionLog log = broker.findLog(partitionId);
+            if (startOffset < endOffset && log != null) {
+                omittedEpochs.putAll(committed
+                        .getCompaction()
+                        .findOriginalEpochs(committed.getWholeHistory(log), startOffset, endOffset));
             }
         }
 

@@ -10,6 +10,7 @@ import io.epochlog.testkit.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.compress.Compression;
@@ -39,7 +40,7 @@ public final class ProducerActor extends ClientActor {
     private static final long MAX_DELIVERY_TIMEOUT_MS = 20_000;
 
     /** The errors after which every stock client resends a batch unchanged. */
-    private static final Set<Errors> RETRIABLE_ERRORS = Set.of(
+    static final Set<Errors> RETRIABLE_ERRORS = Set.of(
             Errors.NOT_LEADER_OR_FOLLOWER,
             Errors.NOT_ENOUGH_REPLICAS,
             Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND,
@@ -161,7 +162,8 @@ public final class ProducerActor extends ClientActor {
             boolean oversized = faultsActive && random.nextInt(30) == 0;
             byte[] value = new byte[oversized ? MAX_BATCH_BYTES : drawValueBytes(random)];
             ByteBuffer.wrap(value).putLong(nextRecordId++);
-            records[index] = new SimpleRecord(SimulatedNode.WALL_CLOCK_ORIGIN_MS + simulation.getNowMs(), value);
+            records[index] = KeyedRecords.createRecord(
+                    topic, random, SimulatedNode.WALL_CLOCK_ORIGIN_MS + simulation.getNowMs(), value, true);
         }
         PendingBatch batch = new PendingBatch(records, firstRecordId, simulation.getNowMs());
         reusePending = false;
@@ -254,12 +256,13 @@ public final class ProducerActor extends ClientActor {
             return new PendingBatch(content, firstRecordId, createdMs);
         }
 
-        boolean canFailWith(Errors error, @Nullable PartitionLog leaderLog) {
+        boolean canFailWith(Errors error, ConflictCheck.Arrival arrival, @Nullable PartitionLog leaderLog) {
             return switch (error) {
                 case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE -> records.sizeInBytes() > MAX_BATCH_BYTES;
                 case INVALID_RECORD ->
                     conflicts.isConflictPossible(
                             numbering,
+                            arrival,
                             leaderLog == null
                                     || leaderLog.getLogEndOffset() > leaderLog.getHighWatermark()
                                     || !committed.knowsAllRecordsBelow(leaderLog.getLogEndOffset()));
@@ -272,11 +275,18 @@ public final class ProducerActor extends ClientActor {
         private final PendingBatch batch;
         private final int forcedEpochAtSend;
         private final SimulatedClient.KnownLeader leader;
+        private ConflictCheck.@Nullable Arrival arrival;
 
         Attempt(PendingBatch batch, int forcedEpochAtSend, SimulatedClient.KnownLeader leader) {
             this.batch = batch;
             this.forcedEpochAtSend = forcedEpochAtSend;
             this.leader = leader;
+        }
+
+        @Override
+        public void inspectArrival(SimulatedBroker broker) {
+            PartitionLog log = broker.findLog(partitionId);
+            arrival = conflicts.recordArrival(batch.numbering, log == null ? Long.MAX_VALUE : log.getLogEndOffset());
         }
 
         @Override
@@ -299,7 +309,7 @@ public final class ProducerActor extends ClientActor {
             } else if (!isSuccess(error)
                     && !RETRIABLE_ERRORS.contains(error)
                     && pendingBatches.contains(batch)
-                    && !batch.canFailWith(error, broker.findLog(partitionId))) {
+                    && !batch.canFailWith(error, Objects.requireNonNull(arrival), broker.findLog(partitionId))) {
                 throw committed.createViolation(
                         "P4",
                         "error=" + error + " for " + batch.numbering + " of " + ProducerActor.this

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the outcome of one request. */
 public interface ResponseHandler<R> {
+    /** Called just before the broker handles the request. */
+    default void inspectArrival(SimulatedBroker broker) {}
+
     /** Sees the response when the broker sends it, whether or not it ever reaches the client. */
     default void inspectResponse(SimulatedBroker broker, R response) {}
 

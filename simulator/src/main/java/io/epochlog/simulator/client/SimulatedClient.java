@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -23,6 +24,7 @@ public final class SimulatedClient {
     private int refreshesInFlight;
     private long lastRefreshMs;
     private int lastFailedBrokerId = -1;
+    private long copyArrivalMs;
     private boolean unreliable;
 
     public SimulatedClient(SimulatedCluster cluster, String topicName) {
@@ -117,6 +119,27 @@ public final class SimulatedClient {
         connection.sendRequest(request, (short) version, (ResponseHandler<ApiMessage>) handler);
         if (unreliable && simulation.getRandom().nextInt(50) == 0) {
             simulation.scheduleMs(simulation.getRandom().nextInt(5), connection::abort);
+        }
+    }
+
+    /** Returns when the last of the delayed copies so far arrives. */
+    long getCopyArrivalMs() {
+        return copyArrivalMs;
+    }
+
+    /** At times sends a copy of {@code request} that is delayed until the client has timed out, and has gone on to later requests. */
+    void sendDelayedCopyAtRandom(int brokerId, ApiMessage request, int version) {
+        BrokerConnection connection = connections.get(brokerId);
+        if (unreliable
+                && connection != null
+                && !connection.isClosed()
+                && simulation.getRandom().nextInt(6) == 0) {
+            long delayMs =
+                    simulation.getRandom().nextLong(simulation.getRandom().nextBoolean() ? 100 : 1_000);
+            copyArrivalMs = Math.max(copyArrivalMs, simulation.getNowMs() + delayMs);
+            connection.delayArrivals(TimeUnit.MILLISECONDS.toNanos(delayMs));
+            connection.sendRequest(request, (short) version, _ -> {});
+            connection.abort();
         }
     }
 

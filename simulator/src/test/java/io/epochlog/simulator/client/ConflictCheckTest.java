@@ -17,9 +17,9 @@ final class ConflictCheckTest {
     void renumberedBatchMayFailOnlyIfStored() {
         sendBatch(10, 0, 1);
         SentBatch renumbered = sendBatch(10, 1, 0);
-        assertThat(check.isConflictPossible(renumbered, false)).isFalse();
+        assertThat(isConflictPossible(renumbered, false)).isFalse();
         committed.recordValue(0, 10, "test");
-        assertThat(check.isConflictPossible(renumbered, false)).isTrue();
+        assertThat(isConflictPossible(renumbered, false)).isTrue();
     }
 
     @Test
@@ -27,9 +27,9 @@ final class ConflictCheckTest {
         SentBatch overtaken = sendBatch(10, 0, 0);
         sendBatch(11, 0, 1);
         check.recordOvertaking(overtaken);
-        assertThat(check.isConflictPossible(overtaken, false)).isFalse();
+        assertThat(isConflictPossible(overtaken, false)).isFalse();
         committed.recordValue(0, 11, "test");
-        assertThat(check.isConflictPossible(overtaken, false)).isTrue();
+        assertThat(isConflictPossible(overtaken, false)).isTrue();
     }
 
     @Test
@@ -39,10 +39,10 @@ final class ConflictCheckTest {
         committed.recordValue(0, 10, "test");
         committed.recordValue(1, 11, "test");
         committed.recordLogStart(1);
-        assertThat(check.isConflictPossible(deleted, true)).isFalse();
+        assertThat(isConflictPossible(deleted, true)).isFalse();
         check.recordDiscontinuity(0);
-        assertThat(check.isConflictPossible(deleted, true)).isTrue();
-        assertThat(check.isConflictPossible(retained, true)).isFalse();
+        assertThat(isConflictPossible(deleted, true)).isTrue();
+        assertThat(isConflictPossible(retained, true)).isFalse();
     }
 
     @Test
@@ -51,9 +51,32 @@ final class ConflictCheckTest {
         SentBatch newBatch = sendBatch(11, 1, 0);
         committed.recordValue(5, 10, "test");
         committed.recordLogStart(5);
-        assertThat(check.isConflictPossible(newBatch, true)).isFalse();
+        assertThat(isConflictPossible(newBatch, true)).isFalse();
         committed.recordLogStart(6);
-        assertThat(check.isConflictPossible(newBatch, true)).isTrue();
+        assertThat(isConflictPossible(newBatch, true)).isTrue();
+    }
+
+    @Test
+    void retainedPredecessorIsIgnoredOnlyIfItArrivedAndWasAppendedAfterTheRequest() {
+        sendBatch(10, 0, 0);
+        SentBatch predecessor = sendBatch(11, 0, 1);
+        SentBatch newBatch = sendBatch(12, 1, 0);
+        committed.recordValue(0, 10, "test");
+        committed.recordLogStart(1);
+        ConflictCheck.Arrival beforePredecessor = check.recordArrival(newBatch, 1);
+        check.recordArrival(predecessor, 1);
+        ConflictCheck.Arrival beforeAppend = check.recordArrival(newBatch, 1);
+        committed.recordValue(1, 11, "test");
+        assertThat(check.isConflictPossible(newBatch, beforePredecessor, false)).isTrue();
+        assertThat(check.isConflictPossible(newBatch, beforeAppend, false)).isFalse();
+
+        ConflictCheck.Arrival beforeRetry = check.recordArrival(newBatch, 2);
+        check.recordArrival(predecessor, 2);
+        assertThat(check.isConflictPossible(newBatch, beforeRetry, false)).isFalse();
+    }
+
+    private boolean isConflictPossible(SentBatch batch, boolean hasUnknownRecords) {
+        return check.isConflictPossible(batch, check.recordArrival(batch, 0), hasUnknownRecords);
     }
 
     private SentBatch sendBatch(long recordId, int epoch, int sequence) {

@@ -1,9 +1,11 @@
 package io.epochlog.simulator.mutation;
 
+import io.epochlog.storage.CompactionState;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.testkit.mutation.Patch;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 
 /** One broken rule each. */
@@ -65,16 +67,20 @@ enum Mutation {
             "controller.RecoverySnapshot#encodeSnapshot -> getFirstProducerId",
             (code, _) -> code.pop().lconst_0())),
     R14_DAMAGE_CUTS_LOG(
-            Patch.overrideResult("storage.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
-            Patch.overrideResult("storage.WalPartitionLog#discardDamagedSuffix -> isRangeRepairEnabled", false)),
+            Patch.overrideResult("storage.log.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
+            Patch.overrideResult("storage.log.LogRewriter#discardDamagedSuffix -> isRangeRepairEnabled", false)),
+    SEGMENT_RESTORED_WITHOUT_COMPARISON(
+            "P2", Patch.overrideResult("storage.recovery.SegmentRestore#handleDigest -> equals", true)),
+    R15_ARCHIVED_EPOCHS_ARE_IGNORED(
+            Patch.overrideResult("storage.EpochHistory#selectEntries -> endsInResidentEntries", true)),
     DELETED_FILES_ARE_NOT_RESTORED(
             Patch.replaceCall("broker.BrokerNode#start -> startFileMonitors", (code, _) -> code.pop())),
     UNREADABLE_RAFT_LOG_STOPS_THE_START(
             Patch.overrideResult("runtime.disk.RecordFile#readRecords -> isMediaError", false)),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
-            Patch.replaceCall("storage.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
+            Patch.replaceCall("storage.wal.WalFileSet#writeDurably -> syncFile", (code, _) -> code.pop2())),
     DEDUPLICATION_BY_SEQUENCE_ALONE(
-            Patch.overrideResult("storage.RecordComparison#compareRecords -> compareContent", true)),
+            Patch.overrideResult("storage.producer.RecordComparison#compareRecords -> compareContent", true)),
     RENUMBERED_BATCH_APPENDED_UNREAD(
             Patch.overrideResult("replication.SequencePolicy#decideBatch -> startsHigherEpoch", false)),
     SEQUENCE_GAP_NEVER_SKIPPED(Patch.overrideResult("replication.SequencePolicy#decideBatch -> isRepeated", false)),
@@ -117,6 +123,64 @@ enum Mutation {
             "leaves every ISR", Patch.overrideResult("controller.SlowBrokerPolicy#runRound -> justifiesMark", false)),
     SLOW_BROKER_NEVER_REJOINS(
             "P5", Patch.overrideResult("replication.InSyncSet#reviewMembers -> hasEnoughFastMembers", true)),
+    CACHED_ABORTS_ARE_OMITTED(
+            "transaction",
+            Patch.replaceCall(
+                    "kafka.fetch.FetchCursor#selectCachedRecords -> listCachedAborts",
+                    (code, _) -> code.pop()
+                            .pop2()
+                            .pop()
+                            .invokestatic(
+                                    ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true))),
+    STORED_ABORTS_ARE_OMITTED(
+            "transaction", Patch.overrideResult("storage.transaction.AbortSearch#applyOutcome -> aborted", false)),
+    FETCH_PASSES_STABLE_OFFSET(
+            "transaction",
+            Patch.renameCall("kafka.fetch.FetchCursor#getEndOffset -> getStableOffset", "getHighWatermark")),
+    DELAYED_END_IS_ACCEPTED(
+            "transaction",
+            Patch.overrideResult(
+                    "groups.transaction.TransactionCoordinator#isConnectionOutdated -> isOutdated", false)),
+    DELAYED_OFFSET_COMMIT_IS_ACCEPTED(
+            "stable offset",
+            Patch.overrideResult("groups.transaction.PendingOffsets#isConnectionOutdated -> isOutdated", false)),
+    PENDING_OFFSET_COUNTS_AS_STABLE(
+            "stable offset", Patch.overrideResult("groups.transaction.PendingOffsets#isPending -> containsKey", false)),
+    ABORTED_OFFSET_TAKES_EFFECT(
+            "stable offset",
+            Patch.replaceCall(
+                    "groups.ShardTransactions#endPendingOffsets -> endTransaction",
+                    (code, call) -> code.pop().iconst_1().with(call))),
+    OLD_INSTANCE_IS_NOT_FENCED(
+            "was fenced",
+            Patch.overrideResult("groups.transaction.TransactionCoordinator#getCheckedRegistration -> equals", true)),
+    ABORTED_BATCH_STANDS_FOR_ITS_REPETITION(
+            "belongs to attemptId",
+            Patch.overrideResult("replication.SequencePolicy#decideBatch -> isOutsideTransaction", false)),
+    FAILOVER_ABANDONS_MARKERS(
+            "progress",
+            Patch.overrideResult("groups.transaction.TransactionCoordinator#resumeTransactions -> isEnding", false)),
+    COMPACTION_EXPIRES_TOMBSTONES_AT_ONCE(
+            "compaction", Patch.overrideResult("storage.compaction.BatchFilter#selectRecords -> isExpired", true)),
+    COMPACTION_APPLIES_ABORTED_RECORDS(
+            "lacks the live records",
+            Patch.overrideResult("storage.compaction.BatchFilter#indexBatch -> isAborted", false)),
+    COMPACTION_DROPS_PRODUCER_HEADERS(
+            "P4", Patch.overrideResult("storage.compaction.BatchFilter#filterBatch -> containsBatch", false)),
+    COMPACTION_STATE_IS_IGNORED_BY_REPAIRS(
+            "compaction", Patch.overrideResult("storage.maintenance.RepairAdmission#admitCopy -> isEmpty", true)),
+    /** Each of the two rules alone protects a replica that was only away. */
+    COMPACTION_HORIZON_PASSES_ABSENT_REPLICA(
+            "superseded, deleted or aborted",
+            Patch.replaceCall(
+                    "replication.LeaderCompaction#advanceHorizon -> findLowestCleanedOffset",
+                    (code, _) -> code.swap()
+                            .pop()
+                            .invokevirtual(
+                                    ClassDesc.of(CompactionState.class.getName()),
+                                    "cleanedOffset",
+                                    MethodTypeDesc.of(ConstantDescs.CD_long))),
+            Patch.overrideResult("replication.FollowerCompaction#handleLeaderState -> isBehindHorizonOf", false)),
     LINEAGE_IGNORED(
             "was told to continue",
             Patch.overrideResult("replication.DivergenceLookup#searchLineage -> isEmpty", true));
@@ -133,5 +197,10 @@ enum Mutation {
     Mutation(String expectedText, Patch... patches) {
         this.expectedText = expectedText;
         this.patches = List.of(patches);
+    }
+
+    /** Few of the first seeds have both a compacted topic and transactions; most from 75,000,000 do. */
+    int getBaseSeed() {
+        return name().startsWith("COMPACTION_") ? 75_000_000 : 0;
     }
 }

@@ -40,7 +40,7 @@ final class MutationTest {
             int endSeed = MEASURED_SEED_COUNT > 0 ? seedBudget + 1 : firstSeed + chunkSize;
             detections.addAll(IntStream.range(firstSeed, endSeed)
                     .parallel()
-                    .mapToObj(seed -> findDetection(seed))
+                    .mapToObj(seed -> findDetection(mutation.getBaseSeed() + seed))
                     .flatMap(Optional::stream)
                     .filter(detection -> detection.message().contains(mutation.expectedText))
                     .toList());
@@ -82,7 +82,9 @@ final class MutationTest {
             String message = failure.lines().findFirst().orElseThrow();
             String check = message.split("[ :]", -1)[0];
             return new Detection(
-                    seed, check.matches("P\\d|progress|deletion|quarantine") ? check : "invariant", message);
+                    seed,
+                    check.matches("P\\d|progress|deletion|quarantine|transaction|compaction") ? check : "invariant",
+                    message);
         });
     }
 

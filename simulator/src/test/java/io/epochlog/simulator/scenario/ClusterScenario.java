@@ -15,8 +15,10 @@ import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.QuarantineReader;
+import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -156,5 +158,31 @@ final class ClusterScenario extends Scenario {
                             + BatchHeader.getEndOffset(batch, 0) + ")"));
         }
         return ranges;
+    }
+
+    /** Free space is measured after writes, so it commits records until the brokers report a full disk. */
+    void fillDisks(int... brokerIds) throws IOException {
+        for (int index = brokerIds.length - 1; index >= 0; index--) {
+            int brokerId = brokerIds[index];
+            SimulatedDisk disk = getNode(brokerId).getDisk();
+            long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+            disk.replaceFile("quarantine/padding", ByteBuffer.allocate(Math.toIntExact(8 * reserveBytes)));
+            disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes - 1);
+            for (int attempt = 0; attempt < 50 && !isDiskFull(brokerId); attempt++) {
+                sendRecordToLeader();
+            }
+            assertThat(isDiskFull(brokerId))
+                    .as("disk of brokerId=%d is full", brokerId)
+                    .isTrue();
+        }
+    }
+
+    boolean isDiskFull(int brokerId) {
+        return getNode(brokerId).getMetrics().readGauge("storage_disk_full") == 1;
+    }
+
+    void sendRecordToLeader() {
+        sendRecords(getLeaderId(), 1);
+        runForMs(100);
     }
 }

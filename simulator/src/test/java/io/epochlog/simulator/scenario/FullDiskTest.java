@@ -6,10 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.storage.StorageSettings;
-import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,11 +18,11 @@ final class FullDiskTest {
 
     @Test
     void acceptsWritesSoonAfterTheLeadersDiskFills() throws IOException {
-        fillDisks(A);
+        scenario.fillDisks(A);
         long deadlineMs = scenario.simulation.getNowMs() + TIMEOUT_MS;
 
         while (scenario.getLeaderId() == A && scenario.simulation.getNowMs() < deadlineMs) {
-            sendRecordToLeader();
+            scenario.sendRecordToLeader();
         }
         scenario.awaitLeader(2, B);
         scenario.commitRecords(B, 1);
@@ -35,11 +32,11 @@ final class FullDiskTest {
 
     @Test
     void keepsLeaderIfOnlyOneMemberHasSpace() throws IOException {
-        fillDisks(A, C);
+        scenario.fillDisks(A, C);
         int epoch = scenario.getState().epoch();
 
         for (int attempt = 0; attempt < 50; attempt++) {
-            sendRecordToLeader();
+            scenario.sendRecordToLeader();
         }
 
         assertThat(scenario.getState().epoch()).isEqualTo(epoch);
@@ -47,7 +44,7 @@ final class FullDiskTest {
 
     @Test
     void dropsFullFollowerFromIsrAtOnce() throws IOException {
-        fillDisks(C);
+        scenario.fillDisks(C);
         long deadlineMs = scenario.simulation.getNowMs() + TIMEOUT_MS;
 
         scenario.commitRecords(A, 1);
@@ -58,7 +55,7 @@ final class FullDiskTest {
 
     @Test
     void commitsNewEpochsWithAFullFollower() throws IOException {
-        fillDisks(B, C);
+        scenario.fillDisks(B, C);
         scenario.runForMs(1_000);
         List<Integer> isr = scenario.listIsr();
 
@@ -78,43 +75,17 @@ final class FullDiskTest {
     void commitsGroupOffsetsButNoRecordsWhileAllDisksAreFull() throws IOException {
         scenario.connectClient(A).findCoordinatorId();
         scenario.runForMs(2_000);
-        fillDisks(A, B, C);
+        scenario.fillDisks(A, B, C);
         long logEndOffset = scenario.getLog(scenario.getLeaderId()).getLogEndOffset();
 
         KafkaTestClient client =
                 scenario.connectClient(scenario.connectClient(A).findCoordinatorId());
         for (int offset = 1; offset <= 20; offset++) {
             assertThat(client.commitGroupOffset(offset)).isEqualTo("committed");
-            sendRecordToLeader();
+            scenario.sendRecordToLeader();
         }
 
-        assertThat(List.of(A, B, C)).allMatch(this::isDiskFull);
+        assertThat(List.of(A, B, C)).allMatch(scenario::isDiskFull);
         assertThat(scenario.getLog(scenario.getLeaderId()).getLogEndOffset()).isEqualTo(logEndOffset);
-    }
-
-    /** Free space is measured after writes, so it commits records until the brokers report a full disk. */
-    private void fillDisks(int... brokerIds) throws IOException {
-        for (int index = brokerIds.length - 1; index >= 0; index--) {
-            int brokerId = brokerIds[index];
-            SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
-            long reserveBytes = StorageSettings.TINY.diskReserveBytes();
-            disk.replaceFile("quarantine/padding", ByteBuffer.allocate(Math.toIntExact(8 * reserveBytes)));
-            disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes - 1);
-            for (int attempt = 0; attempt < 50 && !isDiskFull(brokerId); attempt++) {
-                sendRecordToLeader();
-            }
-            assertThat(isDiskFull(brokerId))
-                    .as("disk of brokerId=%d is full", brokerId)
-                    .isTrue();
-        }
-    }
-
-    private boolean isDiskFull(int brokerId) {
-        return scenario.getNode(brokerId).getMetrics().readGauge("storage_disk_full") == 1;
-    }
-
-    private void sendRecordToLeader() {
-        scenario.sendRecords(scenario.getLeaderId(), 1);
-        scenario.runForMs(100);
     }
 }

@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -207,6 +208,10 @@ final class KafkaTestClient implements ClientConnection {
                 response -> String.valueOf(response.errorCode() == 0 ? response.nodeId() : -1)));
     }
 
+    void sendHeartbeat() {
+        sendRequest(new HeartbeatRequestData().setGroupId(GROUP_ID).setMemberId("member"), 3);
+    }
+
     String commitGroupOffset(long offset) {
         var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset);
         sendRequest(
@@ -264,7 +269,13 @@ final class KafkaTestClient implements ClientConnection {
         }
     }
 
-    private void sendRequest(ApiMessage request, int version) {
+    ApiMessage callApi(ApiMessage request, int version) {
+        sendRequest(request, version);
+        simulation.runUntil(this::hasResponse, Scenario.TIMEOUT_MS);
+        return decoders.removeFirst().decodeResponse(responses.removeFirst());
+    }
+
+    void sendRequest(ApiMessage request, int version) {
         EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, "scenario", nextCorrelationId++);
         decoders.add(encoded.decoder());
         loop.execute(session.decodeRequest(encoded.payload()));

@@ -74,6 +74,19 @@ final class LostFileTest {
     }
 
     @Test
+    void leaderStaysAfterTwoSeparateReadFailures() {
+        for (int failureCount = 0; failureCount < 2; failureCount++) {
+            scenario.getBroker(A)
+                    .runtime()
+                    .loop()
+                    .execute(scenario.findLeader(A, Scenario.PARTITION_ID)::reportUnreadableLog);
+            scenario.runForMs(20_000);
+        }
+
+        assertThat(scenario.getLeaderId()).isEqualTo(A);
+    }
+
+    @Test
     void brokerThatCannotCheckpointStopsLeadingAndIsNotReady() throws IOException {
         blockCheckpointsUntilBacklogged();
         long startMs = scenario.simulation.getNowMs();

@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.SupersededFollower;
 import io.epochlog.storage.StorageSettings;
+import io.epochlog.testkit.SimulatedNetwork;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,33 @@ final class PartialFailureTest {
         assertThat(scenario.cluster.getCount("controller_resignations_total")).isEqualTo(1);
         assertThat(scenario.cluster.getCount("controller_broker_failures_total"))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderOnACongestedNetworkKeepsAFollowerThatAcknowledgesLate(boolean congested) {
+        ClusterScenario scenario = new ClusterScenario();
+        BatchingDelay delay = scenario.getBroker(A).runtime().batchingDelay();
+        scenario.simulation.addStepHook(() -> delay.setNetworkCongested(congested));
+
+        // Every 700 ms B receives records, and A then gets the acknowledgement of those of the round before.
+        SimulatedNetwork network = scenario.simulation.getNetwork();
+        network.partition(A, B);
+        scenario.sendRecords(A, 1);
+        for (int round = 0; round < 6; round++) {
+            scenario.getNode(B).stallLoops("wal", 100);
+            network.unblockLink(A, B);
+            scenario.runForMs(20);
+            network.blockLink(A, B);
+            scenario.sendRecords(A, 1);
+            scenario.runForMs(20);
+            network.unblockLink(B, A);
+            scenario.runForMs(20);
+            network.blockLink(B, A);
+            scenario.runForMs(640);
+        }
+
+        assertThat(scenario.cluster.getCount("isr_shrinks_total") == 0).isEqualTo(congested);
     }
 
     @Test

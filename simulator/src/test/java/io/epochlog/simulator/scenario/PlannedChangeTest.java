@@ -42,18 +42,98 @@ final class PlannedChangeTest {
     }
 
     @Test
+    void holdsFindCoordinatorUntilTheElections() {
+        ClusterScenario scenario = createScenario(1);
+        int coordinatorId = scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(1_000);
+        int activeId = scenario.cluster.findActiveControllerId();
+        SimulatedCluster.CONTROLLER_IDS.stream()
+                .filter(id -> id != activeId)
+                .forEach(id -> scenario.getNode(id).stallLoops("", 150));
+
+        scenario.getNode(coordinatorId).kill();
+        scenario.runForMs(20);
+
+        assertThat(scenario.connectClient(coordinatorId == A ? B : A).findCoordinatorId())
+                .isNotIn(-1, coordinatorId);
+    }
+
+    @Test
+    void movesOneTopicPerRoundBetweenSaturatedBrokers() {
+        ClusterScenario scenario = createScenario(24);
+        IntStream.range(0, 4).forEach(index -> scenario.cluster.createTopic("topic" + index, 96, Map.of()));
+        scenario.waitUntil(scenario.getBroker(A).node()::isReady);
+        scenario.getBroker(B).setCpuUtilization(100);
+        scenario.runForMs(200);
+        List<Set<UUID>> rounds = recordRounds(scenario);
+
+        AtomicBoolean stopped = beginStop(scenario);
+        scenario.runForMs(600);
+        assertThat(rounds).hasSize(2);
+        scenario.waitUntil(stopped::get);
+        assertThat(rounds).hasSize(5);
+
+        restartBroker(scenario);
+        rounds.clear();
+        scenario.runForMs(3_000);
+        scenario.getBroker(A).setCpuUtilization(100);
+        scenario.runForMs(25_000);
+        assertThat(rounds).hasSize(5).allMatch(topicIds -> topicIds.size() == 1);
+    }
+
+    @Test
+    void pacesADrainWhileAnotherBrokerIsBusy() {
+        ClusterScenario scenario = createScenario(200);
+        BatchingDelay delay = scenario.getBroker(B).runtime().batchingDelay();
+        scenario.simulation.addStepHook(() -> delay.addExcessCpuNanos(4_000_000 * (30 - delay.getFetchDelayMs())));
+        scenario.runForMs(1_200);
+        List<Set<UUID>> rounds = recordRounds(scenario);
+
+        AtomicBoolean stopped = beginStop(scenario);
+        scenario.runForMs(600);
+        assertThat(rounds).hasSize(2);
+
+        scenario.waitUntil(stopped::get);
+        assertThat(rounds).hasSize(5);
+    }
+
+    @Test
+    void disconnectsTheClientsOfAStoppingBrokerInSteps() {
+        ClusterScenario scenario = createScenario(1);
+        List<KafkaTestClient> clients =
+                IntStream.range(0, 200).mapToObj(_ -> scenario.connectClient(A)).toList();
+        clients.forEach(client -> assertThat(client.findLeader()).isEqualTo("leader=" + A));
+
+        AtomicBoolean stopped = beginStop(scenario);
+        scenario.waitUntil(clients.getFirst()::isClosed);
+        assertThat(clients).filteredOn(KafkaTestClient::isClosed).hasSize(25);
+
+        scenario.waitUntil(stopped::get);
+        assertThat(clients).filteredOn(KafkaTestClient::isClosed).hasSize(175);
+    }
+
+    @Test
+    void givesEachBlockOfAKilledLeaderOneSuccessor() {
+        ClusterScenario scenario = createScenario(64);
+
+        scenario.getNode(A).kill();
+        scenario.waitUntil(() -> scenario.getLeaderId() != A);
+
+        assertThat(scenario.getImage().findTopic(Scenario.TOPIC_ID).partitions())
+                .map(partition -> partition.leader().brokerId())
+                .isEqualTo(IntStream.range(0, 64)
+                        .mapToObj(index -> (index < 56 ? index / 4 : index) % 2 == 0 ? B : C)
+                        .toList());
+    }
+
+    @Test
     void movesEachTopicInOneRound() {
         ClusterScenario scenario = createScenario(1);
         IntStream.range(0, 4).forEach(index -> scenario.cluster.createTopic("topic" + index, 36, Map.of()));
         scenario.waitUntil(scenario.getBroker(A).node()::isReady);
         List<Set<UUID>> rounds = recordRounds(scenario);
-        AtomicBoolean stopped = new AtomicBoolean();
 
-        scenario.getBroker(A)
-                .runtime()
-                .loop()
-                .execute(() -> scenario.getBroker(A).node().prepareStop(() -> stopped.set(true)));
-        scenario.waitUntil(stopped::get);
+        scenario.waitUntil(beginStop(scenario)::get);
 
         assertThat(rounds)
                 .hasSizeBetween(2, 3)
@@ -86,6 +166,45 @@ final class PlannedChangeTest {
 
         scenario.runForMs(2_000);
         assertThat(rounds).hasSize(2);
+    }
+
+    @Test
+    void keepsARestartedBrokerOutOfTheIsrUntilItHasSpareCpuTime() {
+        ClusterScenario scenario = createScenario(1);
+        restartBroker(scenario);
+        scenario.getBroker(A).setCpuUtilization(100);
+
+        scenario.runForMs(20_000);
+        assertThat(scenario.listIsr()).containsExactly(B, C);
+
+        scenario.getBroker(A).setCpuUtilization(70);
+        scenario.runForMs(3_000);
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+    }
+
+    @Test
+    void admitsABrokerThatStaysSaturatedAfterALimitedTime() {
+        ClusterScenario scenario = createScenario(1);
+        restartBroker(scenario);
+        scenario.getBroker(A).setCpuUtilization(100);
+
+        scenario.runForMs(48_000);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+    }
+
+    @Test
+    void admitsAColdBrokerAtOnceWhenAnotherReplicaFails() {
+        ClusterScenario scenario = createScenario(1);
+        restartBroker(scenario);
+        scenario.getBroker(A).setCpuUtilization(100);
+        scenario.runForMs(5_000);
+
+        scenario.getNode(B).kill();
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.listIsr()).containsExactly(A, C);
+        scenario.commitRecords(scenario.getLeaderId(), 10);
     }
 
     @Test
@@ -135,6 +254,16 @@ final class PlannedChangeTest {
                         ControllerSettings.DEFAULTS,
                         fixed.raft()),
                 Map.of());
+    }
+
+    /** Returns whether broker A is ready to exit. */
+    private static AtomicBoolean beginStop(ClusterScenario scenario) {
+        AtomicBoolean stopped = new AtomicBoolean();
+        scenario.getBroker(A)
+                .runtime()
+                .loop()
+                .execute(() -> scenario.getBroker(A).node().prepareStop(() -> stopped.set(true)));
+        return stopped;
     }
 
     private static void restartBroker(ClusterScenario scenario) {

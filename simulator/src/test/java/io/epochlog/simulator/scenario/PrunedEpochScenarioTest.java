@@ -150,6 +150,33 @@ final class PrunedEpochScenarioTest {
     }
 
     @Test
+    void electedLeaderOlderThanTheLineageKeepsRecordsAboveItsHighWatermark() {
+        scenario.commitRecords(A, 2);
+        scenario.getNode(B).losePower();
+        scenario.waitUntil(() -> scenario.getState().isr().size() == 2);
+        scenario.getNode(C).losePower();
+        scenario.getNode(A).losePower();
+        scenario.forceElection(2, B, A, C);
+        for (int count = 0; count < EPOCH_COUNT; count++) {
+            int epoch = scenario.getState().epoch();
+            scenario.getBroker(B)
+                    .node()
+                    .getController()
+                    .sendProposals(List.of(new PartitionProposal.IncrementEpoch(Scenario.PARTITION_ID, epoch)));
+            scenario.waitUntil(() -> scenario.getState().lastStart().epoch() > epoch);
+        }
+        scenario.getNode(B).losePower();
+        scenario.getNode(B).getDisk().wipe();
+
+        scenario.recoverBrokers(A, B, C);
+
+        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isPositive();
+        assertThat(scenario.connectClient(scenario.getState().leader().brokerId())
+                        .fetchRecords(3, -1))
+                .startsWith("offsets=[3, 4");
+    }
+
+    @Test
     void electionWithoutGapStaysInTheLineage() throws IOException {
         NodeSettings base = NodeSettings.FIXED_LEADERS;
         scenario = new ClusterScenario(
@@ -182,6 +209,34 @@ final class PrunedEpochScenarioTest {
 
         assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isPositive();
         assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,8)", "[8,9)");
+    }
+
+    @Test
+    void emptiedReplicaCopiesAnArchiveThatDoesNotStayLoaded() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        scenario = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                new NodeSettings(
+                        base.storage().withMaxResidentEpochs(2),
+                        base.replication(),
+                        base.kafkaApi(),
+                        base.controller(),
+                        base.raft()),
+                Map.of());
+        scenario.commitRecords(A, 1);
+        runEpochs(A, 12);
+        for (int count = 0; count < 100; count++) {
+            scenario.commitRecords(A, 10);
+        }
+        assertThat(scenario.getLog(A).getEpochHistory().findArchive()).isNotNull();
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+
+        scenario.recoverBrokers(C);
+
+        assertThat(scenario.getLog(C).getEndPosition())
+                .isEqualTo(scenario.getLog(A).getEndPosition());
     }
 
     @Test

@@ -5,7 +5,9 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.ControllerSettings;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.simulator.NodeSettings;
@@ -13,41 +15,91 @@ import io.epochlog.storage.PartitionLog;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty broker copies its replicas. */
 final class RebuildScenarioTest {
     private static final int PARTITION_COUNT = 12;
     private static final int BATCH_COUNT = 30;
-    private static final int RECORDS_PER_BATCH = 100;
+
     private static final int PRODUCER_COUNT = 40;
 
-    @Test
-    void copiesFewPartitionsAtATimeAndContinuesAfterPowerLoss() {
+    private int recordsPerBatch;
+
+    /** The window holds four reads. A batch of 100 records is sent in parts, and meanwhile its log holds no read. */
+    @ParameterizedTest(name = "recordCount={0}")
+    @CsvSource({"20, 4", "100, 5"})
+    void copiesFewPartitionsAtATimeAndContinuesAfterPowerLoss(int recordCount, int maxPartialLogCount) {
+        recordsPerBatch = recordCount;
         ClusterScenario scenario = new ClusterScenario(
-                3, Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)), createSettings(), Map.of());
+                3,
+                Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)),
+                createSettings(NodeSettings.FIXED_LEADERS.controller()),
+                Map.of());
         scenario.getNode(C).kill();
         scenario.getNode(C).getDisk().wipe();
         scenario.runForMs(5_000);
         KafkaTestClient client = scenario.connectClient(A);
         for (int index = 0; index < PARTITION_COUNT * BATCH_COUNT; index++) {
             assertThat(client.produceBatch(
-                            index % PARTITION_COUNT, KafkaTestClient.createBatch(index, 0, RECORDS_PER_BATCH)))
+                            index % PARTITION_COUNT, KafkaTestClient.createBatch(index, 0, recordsPerBatch)))
                     .startsWith("offset=");
         }
         scenario.cluster.startNode(C);
-        awaitCompleteLogs(scenario, PARTITION_COUNT / 2);
+        awaitCompleteLogs(scenario, PARTITION_COUNT / 2, maxPartialLogCount);
         long completeCount = countCompleteLogs(scenario);
         scenario.getNode(C).losePower();
         scenario.cluster.startNode(C);
         scenario.waitUntil(() -> scenario.findLog(C, Scenario.PARTITION_ID) != null);
         assertThat(countCompleteLogs(scenario)).isBetween(completeCount, PARTITION_COUNT - 1L);
-        awaitCompleteLogs(scenario, PARTITION_COUNT);
+        awaitCompleteLogs(scenario, PARTITION_COUNT, maxPartialLogCount);
         scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
+    @Test
+    void partitionsRejoinOneByOneAndLeadershipReturnsAfterTheLast() {
+        ClusterScenario scenario = new ClusterScenario(
+                3,
+                Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)),
+                createSettings(ControllerSettings.DEFAULTS),
+                Map.of());
+        scenario.getNode(A).kill();
+        scenario.getNode(A).getDisk().wipe();
+        scenario.runForMs(5_000);
+        for (int index = 0; index < PARTITION_COUNT; index++) {
+            KafkaTestClient client = scenario.connectClient(
+                    listStates(scenario).get(index).leader().brokerId());
+            for (int count = 0; count < 200; count++) {
+                assertThat(client.produceBatch(index, KafkaTestClient.createBatch(index, 20 * count, 20)))
+                        .startsWith("offset=");
+            }
+        }
+        // One window per round trip makes the rebuild last over 20 s.
+        scenario.simulation.getNetwork().setDelayNanos(45_000_000, 45_000_000);
+        scenario.cluster.startNode(A);
+
+        Set<Long> inSyncCounts = new TreeSet<>();
+        scenario.simulation.runUntil(
+                () -> {
+                    List<PartitionState> states = listStates(scenario);
+                    assertThat(states).noneMatch(state -> state.leader().brokerId() == A);
+                    inSyncCounts.add(states.stream()
+                            .filter(state -> state.findIsrMember(A) != null)
+                            .count());
+                    return inSyncCounts.contains((long) PARTITION_COUNT);
+                },
+                120_000);
+
+        assertThat(inSyncCounts).hasSizeGreaterThanOrEqualTo(4);
+        scenario.waitUntil(() ->
+                listStates(scenario).stream().allMatch(state -> state.leader().brokerId() == A));
     }
 
     @ParameterizedTest(name = "interruptedBrokerId={0}")
@@ -84,6 +136,12 @@ final class RebuildScenarioTest {
         assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(PRODUCER_COUNT);
     }
 
+    private static List<PartitionState> listStates(ClusterScenario scenario) {
+        return IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index -> scenario.cluster.getImage().findPartition(new PartitionId(Scenario.TOPIC_ID, index)))
+                .toList();
+    }
+
     private static void assertOriginalOffsets(KafkaTestClient client) {
         for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
             assertThat(client.produceBatch(0, KafkaTestClient.createBatch(producerId, 0, 1)))
@@ -91,21 +149,21 @@ final class RebuildScenarioTest {
         }
     }
 
-    private static void awaitCompleteLogs(ClusterScenario scenario, int logCount) {
+    private void awaitCompleteLogs(ClusterScenario scenario, int logCount, int maxPartialLogCount) {
         scenario.waitUntil(() -> {
             assertThat(streamDurableOffsets(scenario)
                                     .filter(offset -> offset > 0)
                                     .count()
                             - countCompleteLogs(scenario))
                     .as("partly copied logs")
-                    .isLessThan(PARTITION_COUNT / 2);
+                    .isLessThanOrEqualTo(maxPartialLogCount);
             return countCompleteLogs(scenario) >= logCount;
         });
     }
 
-    private static long countCompleteLogs(ClusterScenario scenario) {
+    private long countCompleteLogs(ClusterScenario scenario) {
         return streamDurableOffsets(scenario)
-                .filter(offset -> offset == BATCH_COUNT * RECORDS_PER_BATCH)
+                .filter(offset -> offset == BATCH_COUNT * recordsPerBatch)
                 .count();
     }
 
@@ -117,7 +175,7 @@ final class RebuildScenarioTest {
     }
 
     /** A read returns one batch, and the catch-up window holds four reads, as it does by default. */
-    private static NodeSettings createSettings() {
+    private static NodeSettings createSettings(ControllerSettings controllerSettings) {
         NodeSettings base = NodeSettings.FIXED_LEADERS;
         ReplicationSettings defaults = base.replication();
         return new NodeSettings(
@@ -132,7 +190,7 @@ final class RebuildScenarioTest {
                         defaults.retentionIntervalMs(),
                         ReplicationSettings.DEFAULTS.expiredEpochCount()),
                 base.kafkaApi(),
-                base.controller(),
+                controllerSettings,
                 base.raft());
     }
 }

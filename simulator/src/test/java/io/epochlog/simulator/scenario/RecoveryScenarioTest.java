@@ -16,8 +16,11 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -250,6 +253,40 @@ final class RecoveryScenarioTest {
     }
 
     @Test
+    void clusterFormedByAnEmptiedBrokerHaltsAndTheOldOneIsRecovered() {
+        scenario.commitRecords(A, 10);
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 1);
+        scenario.runForMs(500);
+        UUID clusterId = scenario.getImage().getClusterId();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.cluster.restoreControllers(Map.of());
+        List.of(A, B).forEach(brokerId -> scenario.partitionNode(brokerId, SimulatedCluster.CONTROLLER_IDS));
+        startNodes(SimulatedCluster.CONTROLLER_IDS);
+        scenario.startBrokers(C);
+        assertThat(scenario.getImage().getClusterId()).isNotEqualTo(clusterId);
+        assertThat(List.of(CREATE_NEWER_TOPIC, new ControllerRequest.AllocateProducerIds()))
+                .allSatisfy(request ->
+                        assertThat(scenario.callController(C, request)).isInstanceOf(ControllerReply.Failure.class));
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        assertInactive("belongs to clusterId=" + clusterId, "brokers [2]", "epochlog cluster recover");
+        assertThat(scenario.connectClient(C).fetchRecords(0, -1)).isEqualTo(KafkaTestClient.DISCONNECTED);
+        scenario.commitRecords(A, 1);
+
+        // What the new cluster acknowledged, such as users, is given up only by the operator.
+        assertThat(runRecovery(100, Set.of()).exceptionNow()).hasMessageContaining("move their data directories away");
+        scenario.cluster.restoreControllers(Map.of());
+        assertThat(runRecovery(100, Set.of()).exceptionNow()).hasMessageContaining("move their data directories away");
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        recoverCluster();
+        scenario.recoverBrokers(C);
+        assertThat(scenario.getImage().getClusterId()).isEqualTo(clusterId);
+        scenario.awaitLog("1:[0,12)", A, B, C);
+    }
+
+    @Test
     void recoveredIsrIsNotTrustedAndAllReplicasButOneSuffice() {
         scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
         stallMetadataWrites(3, 4);
@@ -299,6 +336,37 @@ final class RecoveryScenarioTest {
         scenario.awaitLog("1:[0,10)", B, C);
     }
 
+    /** The record counts move the end of the WAL across several files. */
+    @ParameterizedTest(name = "batchCount={0}")
+    @ValueSource(ints = {3, 6, 9, 12, 15})
+    void brokerWithoutItsNewestWalFileIsNotElectedByARecovery(int batchCount) throws IOException {
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        for (int index = 1; index < batchCount; index++) {
+            scenario.commitRecords(A, 1);
+        }
+        SimulatedDisk disk = scenario.getNode(B).getDisk();
+        Map<String, ByteBuffer> previousContents = new HashMap<>();
+        for (String path : disk.listFiles("wal/")) {
+            previousContents.put(path, disk.readFile(path));
+        }
+        scenario.commitRecords(A, 1);
+        killNodes(scenario.cluster.listNodeIds());
+        for (String path : disk.listFiles("wal/")) {
+            if (!disk.readFile(path).equals(previousContents.get(path))) {
+                disk.deleteTree(path);
+            }
+        }
+
+        startNodes(List.of(B, C));
+        loseAndRecoverControllers();
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        scenario.recoverBrokers(A);
+        scenario.awaitLog("1:[0," + batchCount + ")", A, B, C);
+    }
+
     @Test
     void lastBrokerIsForcedToLeadWithTheControllersNewerMetadata() {
         scenario.commitRecords(A, 3);
@@ -320,6 +388,32 @@ final class RecoveryScenarioTest {
         scenario.startBrokers(A);
         scenario.waitUntil(() -> scenario.isEpochCommitted(C, PARTITION_ID));
         assertThat(scenario.connectClient(C).fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2]");
+    }
+
+    @Test
+    void forcedLeaderDropsItsUncommittedTailIfTheLineageIsLost() {
+        scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
+        scenario.commitRecords(A, 3);
+        scenario.runForMs(500);
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 5);
+        scenario.runForMs(50);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.commitRecords(B, 5);
+        scenario.getNode(B).kill();
+        scenario.awaitLeader(3, C);
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        scenario.startBrokers(A);
+        scenario.cluster.restoreControllers(Map.of());
+        recoverCluster(B, C);
+        scenario.runForMs(2_000);
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(8);
+
+        scenario.forceElection(4, A);
+
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(3);
     }
 
     @Test
@@ -370,14 +464,24 @@ final class RecoveryScenarioTest {
         assertThat(scenario.connectClient(C).findEpochEnd(consumerEpoch)).endsWith(holderReturns ? ":3" : ":0");
     }
 
-    @Test
-    void unassignedReplicaQuarantinesItsRecordsWhileTheLineageIsUnknown() {
+    /** Offset 2 is inside the only batch. */
+    @ParameterizedTest(name = "logStartOffset={0}")
+    @ValueSource(longs = {0, 2})
+    void unassignedReplicaQuarantinesItsRecordsWhileTheLineageIsUnknown(long logStartOffset) {
         scenario = new ClusterScenario(5, List.of(List.of(A, B, C)));
         scenario.runForMs(500);
         scenario.getNode(C).kill();
         SimulatedDisk.Snapshot diskWithoutRecords =
                 scenario.getNode(C).getDisk().captureSnapshot();
         scenario.commitRecords(A, 5);
+        if (logStartOffset > 0) {
+            scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, logStartOffset);
+            executeRequest(
+                    A,
+                    new ControllerRequest.DeleteRecords(
+                            PARTITION_ID, scenario.getState().epoch(), logStartOffset));
+            scenario.runForMs(500);
+        }
         killNodes(List.of(A, B));
         scenario.startBrokers(C);
         scenario.waitUntil(() -> scenario.getLeaderId() == -1);

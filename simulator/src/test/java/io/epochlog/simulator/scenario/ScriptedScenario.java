@@ -93,9 +93,18 @@ final class ScriptedScenario extends Scenario {
         ControllerChannel channel = controller.registerBroker(runtime);
         BrokerIncarnation identity = Objects.requireNonNull(channel.getIdentity());
         ReplicaManager replicas = new ReplicaManager(runtime, settings, channel, store);
-        KafkaApi api = new KafkaApi(runtime, KafkaApiSettings.DEFAULTS, channel, replicas, store, (_, _, _, _) -> {
-            throw new AssertionError("a scripted scenario has no group coordinator");
-        });
+        KafkaApi api = new KafkaApi(
+                runtime,
+                KafkaApiSettings.DEFAULTS,
+                channel,
+                replicas,
+                store,
+                (_, _, _, _) -> {
+                    throw new AssertionError("a scripted scenario has no group coordinator");
+                },
+                (_, _) -> {
+                    throw new AssertionError("a scripted scenario has no transaction coordinator");
+                });
         brokers.put(brokerId, new Broker(runtime.loop(), store, replicas, api));
         store.setListener(new StorageListener() {
 

@@ -121,6 +121,22 @@ final class SlowBrokerTest {
     }
 
     @Test
+    void separateIncidentOnlyDoublesTheMark() {
+        for (long expectedMs : List.of(10_000L, 20_000L)) {
+            scenario.waitUntil(() -> leadsAnyPartition(B));
+            scenario.runForMs(12_000);
+            startSlowdown(B, Slowdown.FREEZES);
+            scenario.waitUntil(() -> isExcluded(B));
+            slowBrokerIds.clear();
+            long startMs = simulation.getNowMs();
+
+            simulation.runUntil(scenario.cluster::isHealthy, 70_000);
+
+            assertThat(simulation.getNowMs() - startMs).isBetween(expectedMs - 1_000, expectedMs + 3_000);
+        }
+    }
+
+    @Test
     void markSurvivesAControllerFailoverButNotARestart() {
         startLoad();
         startSlowdown(B, Slowdown.SLOW_DISK);

@@ -2,8 +2,9 @@ package io.epochlog.storage.maintenance;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.FileIo;
+import io.epochlog.storage.file.FileIo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,31 +43,55 @@ public final class ActiveFiles {
 
     /** Runs {@code task} on the file, which is created if it is absent. A path is always used with the same {@code direct}. */
     public void useFile(String path, boolean direct, FileTask task) throws IOException {
-        DiskFile file = removeFile(path);
-        if (file == null) {
-            file = direct ? disk.openDirect(path) : disk.open(path);
-        }
-        boolean retained = false;
+        DiskFile file = acquireFile(path, direct);
+        boolean succeeded = false;
         try {
             task.run(file);
-            retained = retainFile(path, file);
+            succeeded = true;
         } finally {
-            if (!retained) {
-                closeHandle(file);
-            }
+            releaseFile(path, file, succeeded);
         }
     }
 
-    /** Like {@link FileIo#syncPath}, without opening a file that is open. */
-    public void syncFile(String path) {
+    /** Returns the file as for {@link #useFile}. The caller passes it to {@link #releaseFile}. */
+    public DiskFile acquireFile(String path, boolean direct) throws IOException {
         DiskFile file = removeFile(path);
-        if (file == null) {
-            FileIo.syncPath(disk, path);
-            return;
+        if (file != null) {
+            return file;
         }
-        FileIo.syncFile(file, path);
-        if (!retainFile(path, file)) {
+        return direct ? disk.openDirect(path) : disk.open(path);
+    }
+
+    /** Closes {@code file}, unless it is {@code reusable} and the limit allows to keep it. */
+    public void releaseFile(String path, DiskFile file, boolean reusable) {
+        if (!reusable || !retainFile(path, file)) {
             closeHandle(file);
+        }
+    }
+
+    /**
+     * Like {@link FileIo#syncPath} for each of {@code paths}. Those that are open, which must be for direct I/O, are synced
+     * concurrently, so that they share journal commits and flushes of the device's cache.
+     */
+    public void syncFiles(List<String> paths) {
+        List<String> openPaths = new ArrayList<>(paths.size());
+        List<DiskFile> openFiles = new ArrayList<>(paths.size());
+        for (String path : paths) {
+            DiskFile file = removeFile(path);
+            if (file == null) {
+                FileIo.syncPath(disk, path);
+            } else {
+                openPaths.add(path);
+                openFiles.add(file);
+            }
+        }
+        try {
+            disk.syncFiles(openFiles);
+        } catch (IOException e) {
+            throw new UncheckedIOException("fsync failed for one of paths=" + openPaths, e);
+        }
+        for (int index = 0; index < openFiles.size(); index++) {
+            releaseFile(openPaths.get(index), openFiles.get(index), true);
         }
     }
 

@@ -1,13 +1,11 @@
 package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.Checkpoint;
-import io.epochlog.storage.EpochList;
-import io.epochlog.storage.LogImage;
-import io.epochlog.storage.ReleasedSegment;
-import io.epochlog.storage.Segment;
-import io.epochlog.storage.StoredLog;
+import io.epochlog.storage.log.EpochList;
+import io.epochlog.storage.segment.ReleasedSegment;
+import io.epochlog.storage.segment.Segment;
 import io.epochlog.storage.segment.SegmentList;
+import io.epochlog.storage.segment.StoredLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -8,7 +8,7 @@ import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.DamagedDataException;
-import io.epochlog.storage.FileIo;
+import io.epochlog.storage.file.FileIo;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

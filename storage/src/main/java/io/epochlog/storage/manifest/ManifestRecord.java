@@ -2,11 +2,9 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.Checkpoint;
 import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.LogImage;
-import io.epochlog.storage.ReleasedSegment;
-import io.epochlog.storage.Segment;
+import io.epochlog.storage.segment.ReleasedSegment;
+import io.epochlog.storage.segment.Segment;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -22,7 +20,7 @@ public sealed interface ManifestRecord {
 
     /**
      * Changes a log's epoch history: drops its first {@code droppedCount} entries, keeps the next {@code keptCount}, and replaces
-     * the rest by {@code addedEntries}, in the encoding of {@link io.epochlog.storage.EpochList}.
+     * the rest by {@code addedEntries}, in the encoding of {@link io.epochlog.storage.log.EpochList}.
      */
     @WireTag(210)
     record ChangeEpochs(

@@ -1,12 +1,10 @@
 package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.Checkpoint;
 import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.EpochList;
-import io.epochlog.storage.LogImage;
-import io.epochlog.storage.ReleasedSegment;
-import io.epochlog.storage.Segment;
+import io.epochlog.storage.log.EpochList;
+import io.epochlog.storage.segment.ReleasedSegment;
+import io.epochlog.storage.segment.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,29 +1,28 @@
 package io.epochlog.storage.segment;
 
-import io.epochlog.storage.IndexCursor;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The parsed elements of recently used ranges of index files, up to a total count. Confined to one thread. */
+/** The parsed elements of recently used ranges of index files, up to a total weight. Confined to one thread. */
 public final class IndexCache<T> {
     /** The key and the map's entry take as much heap as this many elements. */
     private static final int RANGE_WEIGHT = 4;
 
     private final int maxWeight;
+    private final ToIntFunction<T> weigher;
     private final LinkedHashMap<Key, Value<T>> ranges = new LinkedHashMap<>(16, 0.75f, true);
     private int weight;
 
     private record Key(String path, int position) {}
 
-    private record Value<T>(IndexCursor end, List<T> elements) {
-        int getWeight() {
-            return RANGE_WEIGHT + elements.size();
-        }
-    }
+    private record Value<T>(IndexCursor end, List<T> elements, int weight) {}
 
-    public IndexCache(int maxElementCount) {
-        maxWeight = maxElementCount;
+    /** {@code weigher} returns an element's size in the unit of {@code maxWeight}, about 64 bytes. */
+    public IndexCache(int maxWeight, ToIntFunction<T> weigher) {
+        this.maxWeight = maxWeight;
+        this.weigher = weigher;
     }
 
     /** Returns null unless the range is cached with the same {@code end}, which moves while a segment grows. */
@@ -33,16 +32,19 @@ public final class IndexCache<T> {
     }
 
     public void putElements(String path, int position, IndexCursor end, List<T> elements) {
-        Value<T> value = new Value<>(end, elements);
+        Value<T> value = new Value<>(
+                end,
+                elements,
+                RANGE_WEIGHT + elements.stream().mapToInt(weigher).sum());
         Value<T> replaced = ranges.put(new Key(path, position), value);
-        weight += value.getWeight() - (replaced == null ? 0 : replaced.getWeight());
+        weight += value.weight() - (replaced == null ? 0 : replaced.weight());
         while (weight > maxWeight) {
-            weight -= ranges.pollFirstEntry().getValue().getWeight();
+            weight -= ranges.pollFirstEntry().getValue().weight();
         }
     }
 
     public void evictFile(String path) {
         ranges.keySet().removeIf(key -> key.path().equals(path));
-        weight = ranges.values().stream().mapToInt(Value::getWeight).sum();
+        weight = ranges.values().stream().mapToInt(Value::weight).sum();
     }
 }

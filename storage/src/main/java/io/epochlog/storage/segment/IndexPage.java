@@ -1,7 +1,5 @@
 package io.epochlog.storage.segment;
 
-import io.epochlog.storage.IndexCursor;
-
 /** Consecutive entries of a segment's index, which are read, verified and rebuilt together. */
 public record IndexPage(Boundary start, Boundary end) {
     /**

@@ -1,6 +1,5 @@
 package io.epochlog.storage.segment;
 
-import io.epochlog.storage.RetentionMark;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.epochlog.storage.segment;
 
-import io.epochlog.storage.IndexCursor;
 import java.util.List;
 
 /**

@@ -1,7 +1,6 @@
 package io.epochlog.storage.segment;
 
 import io.epochlog.storage.Search;
-import io.epochlog.storage.Segment;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +69,17 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
 
     public SegmentList replaceLastSegment(Segment segment) {
         return new SegmentList(shared, startIndex, endIndex, segment);
+    }
+
+    /** Returns true only if the lists differ by at most another version of their last segment, with the same file. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean hasSameFilesAs(SegmentList other) {
+        return shared == other.shared
+                && startIndex == other.startIndex
+                && endIndex == other.endIndex
+                && last != null
+                && other.last != null
+                && last.fileId() == other.last.fileId();
     }
 
     /** Returns the list without its first {@code count} segments. The array keeps those reachable until they are an eighth. */

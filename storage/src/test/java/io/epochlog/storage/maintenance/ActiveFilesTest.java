@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ActiveFilesTest {
@@ -31,7 +32,7 @@ class ActiveFilesTest {
         runCheckpoint(1);
         assertThat(disk.getOpenFileCount()).isEqualTo(1);
 
-        files.syncFile("0");
+        files.syncFiles(List.of("0"));
         files.completeCheckpoint(true);
         assertThat(disk.getOpenFileCount()).isZero();
     }
@@ -39,7 +40,7 @@ class ActiveFilesTest {
     private void runCheckpoint(int fileCount) throws IOException {
         for (int index = 0; index < fileCount; index++) {
             files.useFile(Integer.toString(index), false, file -> file.write(ByteBuffer.allocate(1), 0));
-            files.syncFile(Integer.toString(index));
+            files.syncFiles(List.of(Integer.toString(index)));
         }
         files.completeCheckpoint(false);
     }

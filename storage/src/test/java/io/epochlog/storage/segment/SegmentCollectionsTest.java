@@ -2,8 +2,6 @@ package io.epochlog.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.storage.IndexCursor;
-import io.epochlog.storage.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

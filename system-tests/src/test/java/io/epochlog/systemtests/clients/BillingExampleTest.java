@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("long")
 class BillingExampleTest {
     private static final String TOPIC = "charges";
+    private static final String ABORTED_ACCOUNT = "aborted";
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -75,6 +76,7 @@ class BillingExampleTest {
         produceCharges(100, 5);
         try (TestProcess process = createConsumer().start()) {
             recreateTopic(waitForCharges(process));
+            produceAbortedCharge();
             produceCharges(200, 7);
             waitForCharges(process);
         }
@@ -134,10 +136,22 @@ class BillingExampleTest {
         }
     }
 
+    private void produceAbortedCharge() throws Exception {
+        try (KafkaProducer<String, String> producer =
+                fixture.getClients().createProducer(Map.of("transactional.id", "charges"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(TOPIC, ABORTED_ACCOUNT, "1")).get();
+            producer.abortTransaction();
+        }
+    }
+
     /** Waits until the valid charges equal the log, and returns them. */
     private List<LogRecord> waitForCharges(TestProcess consumer) {
         List<LogRecord> log = Stream.concat(
-                        chargesOfDeletedTopics.stream(), fixture.getClients().readTopic(TOPIC).stream())
+                        chargesOfDeletedTopics.stream(),
+                        fixture.getClients().readTopic(TOPIC).stream()
+                                .filter(record -> !record.key().equals(ABORTED_ACCOUNT)))
                 .toList();
         assertThat(Polling.pollUntil(
                         StockClients.TIMEOUT, StockClients.POLL_TIMEOUT, () -> readCharges(false), log::equals))

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.launcher.NodeOverrides;
 import io.epochlog.launcher.NodeSpec;
+import io.epochlog.launcher.PortRange;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.StockClients;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
@@ -30,15 +34,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DataCompatibilityTest {
     private static final Path RELEASE_DIRECTORY = Path.of("src", "test", "data");
+    private static final PortRange SASL_PORTS = PortRange.reservePorts(3);
 
     @RegisterExtension
-    static final ClusterFixture FIXTURE = new ClusterFixture(ClusterSpec.DEFAULTS.withSettings(Map.of(
-            "storage.segment.bytes",
-            "65536",
-            "storage.checkpoint.interval.bytes",
-            "16777216",
-            "group.offsets.partitions",
-            "2")));
+    static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
+
+    @AfterAll
+    static void releasePorts() {
+        SASL_PORTS.close();
+    }
 
     static List<Path> listReleaseArchives() throws IOException {
         try (Stream<Path> archives = Files.list(RELEASE_DIRECTORY)) {
@@ -58,7 +62,7 @@ class DataCompatibilityTest {
     @Tag("long")
     void writesArchiveOfThisVersion() throws Exception {
         Path archive = Path.of("target", "cluster-data.zip");
-        ExpectedContent content = new SampleData(FIXTURE.getCluster(), FIXTURE.getClients()).writeData();
+        ExpectedContent content = new SampleData(FIXTURE).writeData();
         ClusterArchive.writeArchive(archive, FIXTURE.getCluster(), content);
         checkArchive(archive);
     }
@@ -97,8 +101,30 @@ class DataCompatibilityTest {
                     .isEqualTo(sequence);
         }
 
+        if (expected.featureVersion() >= FeatureVersion.V2) {
+            new SampleTransactions(clients).checkData();
+            new SamplePolicies(FIXTURE).checkData("127.0.0.1:" + SASL_PORTS.getBasePort());
+        }
+
         FIXTURE.runCommandInJvm("cluster", "verify").assertSuccess();
         assertNoRepair(cluster);
+    }
+
+    /** Clients of the default listener are super users. The archived user authenticates on a second listener. */
+    private static ClusterSpec createSpec() {
+        ClusterSpec spec = ClusterSpec.DEFAULTS.withSettings(Map.of(
+                "storage.segment.bytes", "65536",
+                "storage.checkpoint.interval.bytes", "16777216",
+                "group.offsets.partitions", "2"));
+        for (int brokerId = 0; brokerId < spec.brokerCount(); brokerId++) {
+            Map<String, String> settings = Map.of(
+                    "listener.users.port", Integer.toString(SASL_PORTS.getBasePort() + brokerId),
+                    "listener.users.sasl.mechanisms", "SCRAM-SHA-512",
+                    "super.users", "User:ANONYMOUS",
+                    "allow.unauthenticated", "true");
+            spec = spec.withNodeOverrides(brokerId, new NodeOverrides("127.0.0.1", List.of(), settings));
+        }
+        return spec;
     }
 
     /** A replica that could not be read would be repaired from a peer, which clients do not notice. */

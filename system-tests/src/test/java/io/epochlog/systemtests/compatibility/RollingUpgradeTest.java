@@ -11,6 +11,7 @@ import io.epochlog.systemtests.faults.ClusterControl;
 import io.epochlog.systemtests.faults.VerifiedLoad;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
+import io.epochlog.systemtests.fixture.TestProcess;
 import io.epochlog.systemtests.fixture.WireClient;
 import java.io.File;
 import java.util.ArrayList;
@@ -85,6 +86,8 @@ class RollingUpgradeTest {
                     "finalize-upgrade",
                     () -> control.runCommand("cluster", "finalize-upgrade").assertSuccess());
             appendAndReadBulkRecords();
+            runPreviousCommand("broker", "list");
+            runPreviousCommand("cluster", "verify", "--topic", BULK_TOPIC);
 
             load.assertFailover("refused rollback of a broker", () -> {
                 program.selectRelease(Release.PREVIOUS);
@@ -156,6 +159,14 @@ class RollingUpgradeTest {
             load.assertFailover("restart of node " + nodeId + " with release " + release, () -> restartNode(nodeId));
         }
         appendAndReadBulkRecords();
+    }
+
+    private void runPreviousCommand(String... arguments) {
+        new TestProcess(System.getenv(SelectedRelease.HOME_VARIABLE) + "/bin/epochlog")
+                .addArguments(arguments)
+                .addArguments("--bootstrap-server", cluster.getBootstrapServers())
+                .run()
+                .assertSuccess();
     }
 
     private void restartNode(int nodeId) {

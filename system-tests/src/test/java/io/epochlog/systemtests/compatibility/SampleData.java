@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.launcher.Polling;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.WireClient;
@@ -39,15 +41,17 @@ final class SampleData {
 
     private static final int LARGE_VALUE_BYTES = 100_000;
 
+    private final ClusterFixture fixture;
     private final LocalCluster cluster;
     private final StockClients clients;
     private final Map<String, List<LogRecord>> records = new TreeMap<>();
     private final Map<String, Map<Integer, Long>> committedOffsets = new TreeMap<>();
     private long producerId;
 
-    SampleData(LocalCluster cluster, StockClients clients) {
-        this.cluster = cluster;
-        this.clients = clients;
+    SampleData(ClusterFixture fixture) {
+        this.fixture = fixture;
+        this.cluster = fixture.getCluster();
+        this.clients = fixture.getClients();
     }
 
     /** Ends by killing the cluster, so that the last records and commits are only in the WAL. */
@@ -70,6 +74,9 @@ final class SampleData {
                     .get();
         }
         getRecords(TRIMMED_TOPIC).removeIf(record -> record.offset() < LOG_START_OFFSET);
+        SampleTransactions transactions = new SampleTransactions(clients);
+        transactions.writeSegmentData();
+        new SamplePolicies(fixture).writeData();
 
         // Each restart starts new epochs, and leads to a checkpoint on that broker.
         for (NodeSpec broker : cluster.getBrokers()) {
@@ -89,6 +96,7 @@ final class SampleData {
                     .as("brokerId=%d writes a checkpoint with an extent", broker.id())
                     .isTrue();
         }
+        transactions.writeWalData();
         writeRound("snappy");
         commitEndOffsets("consumer");
         writeRound("none");
@@ -96,7 +104,7 @@ final class SampleData {
         assertThat(epochs.getLast()).isGreaterThan(epochs.getFirst());
         cluster.killCluster();
         records.values().forEach(list -> list.sort(null));
-        return new ExpectedContent(records, committedOffsets, epochs, producerId);
+        return new ExpectedContent(records, committedOffsets, epochs, producerId, FeatureVersion.LATEST);
     }
 
     /** Sends the one-record batch with {@code sequence} until it is acknowledged, and returns its offset. */

@@ -7,17 +7,12 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Forwards a broker's ports from a second loopback address, and can flip a bit of the log starts that it sends. */
+/** A {@link BrokerProxy} that can flip a bit of the log starts that its broker sends. */
 final class CorruptingProxy implements AutoCloseable {
-    static final String HOST = "127.0.0.2";
 
     private static final int HANDSHAKE_BYTES = 18;
     private static final int SERVICE_POSITION = 8;
@@ -25,12 +20,14 @@ final class CorruptingProxy implements AutoCloseable {
     private static final int HEADER_BYTES = 12;
     private static final int VERSION = ProtocolVersions.SUPPORTED.max();
 
-    private final List<ServerSocket> listeners = new ArrayList<>();
+    private final BrokerProxy proxy;
     private final AtomicInteger remainingFlipCount = new AtomicInteger();
 
     CorruptingProxy(NodeSpec broker) throws IOException {
-        forwardPort(broker, broker.kafkaPort(), InputStream::transferTo);
-        forwardPort(broker, broker.peerPort(), this::copyPeerMessages);
+        proxy = new BrokerProxy(
+                broker,
+                () -> BrokerProxy.Copiers.UNCHANGED,
+                () -> new BrokerProxy.Copiers(InputStream::transferTo, this::copyPeerMessages));
     }
 
     /** Changes logStartOffset from 0 to 32 in the next {@code count} messages whose high watermark makes that plausible. */
@@ -44,32 +41,7 @@ final class CorruptingProxy implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (ServerSocket listener : listeners) {
-            listener.close();
-        }
-    }
-
-    private void forwardPort(NodeSpec broker, int port, StreamCopier responseCopier) throws IOException {
-        ServerSocket listener = new ServerSocket(port, 50, InetAddress.getByName(HOST));
-        listeners.add(listener);
-        startThread(() -> {
-            while (true) {
-                Socket client = listener.accept();
-                startThread(() -> {
-                    try (client;
-                            Socket server = new Socket(broker.host(), port)) {
-                        client.setTcpNoDelay(true);
-                        server.setTcpNoDelay(true);
-                        startThread(() -> {
-                            try (server) {
-                                client.getInputStream().transferTo(server.getOutputStream());
-                            }
-                        });
-                        responseCopier.copyStream(server.getInputStream(), client.getOutputStream());
-                    }
-                });
-            }
-        });
+        proxy.close();
     }
 
     private void copyPeerMessages(InputStream source, OutputStream target) throws IOException {
@@ -110,23 +82,5 @@ final class CorruptingProxy implements AutoCloseable {
                             VERSION)
                     .get(message);
         }
-    }
-
-    private static void startThread(SocketTask task) {
-        Thread.ofPlatform().daemon().start(() -> {
-            try {
-                task.run();
-            } catch (IOException _) {
-                // A closed socket ends the task, which closes the other side.
-            }
-        });
-    }
-
-    private interface SocketTask {
-        void run() throws IOException;
-    }
-
-    private interface StreamCopier {
-        void copyStream(InputStream source, OutputStream target) throws IOException;
     }
 }

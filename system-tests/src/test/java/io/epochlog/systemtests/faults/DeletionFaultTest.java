@@ -92,7 +92,7 @@ class DeletionFaultTest {
     void flippedBitInALogStartDeletesNothing() throws Exception {
         LocalCluster cluster = fixture.getCluster();
         try (CorruptingProxy proxy = new CorruptingProxy(cluster.getNode(LEADER_ID))) {
-            restartWithLeaderOverrides(List.of(), Map.of("advertised.host", CorruptingProxy.HOST));
+            restartWithLeaderOverrides(List.of(), Map.of("advertised.host", BrokerProxy.HOST));
             // With a retention limit the followers cannot refute a log start, so only the checksum protects them.
             String topic = createTopic("events", Duration.ofDays(1));
             List<LogRecord> acknowledged = new ArrayList<>(fixture.getClients().produceRecords(topic, 100));

@@ -7,16 +7,21 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeOverrides;
+import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.ExternalPrograms;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.TestProcess;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -28,6 +33,9 @@ class LostFileFaultTest {
 
     /** More than the tail cache holds. */
     private static final int LARGE_RECORD_COUNT = 30_000;
+
+    /** Where the header of a WAL file has its number and then its start address, both as varints. */
+    private static final int WAL_HEADER_FIELDS_POSITION = 16;
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture(ClusterSpec.DEFAULTS.withSettings(
@@ -55,6 +63,15 @@ class LostFileFaultTest {
         cluster.startCluster();
         assertAllRecordsOnAllReplicas();
 
+        cluster.killNode(2);
+        Files.delete(getPath(2, "manifest.0"));
+        Files.delete(getPath(2, "manifest.1"));
+        produceRecords(100);
+        cluster.startNode(2);
+        assertAllRecordsOnAllReplicas();
+        assertThat(fixture.readMetric(2, "storage_restored_segment_bytes_total"))
+                .isPositive();
+
         deleteTree(0, "logs", false);
         produceRecords(LARGE_RECORD_COUNT);
         ClusterControl.waitUntil("a repair without a reader", () -> fixture.readMetric(0, "storage_repairs_total") > 0);
@@ -73,7 +90,7 @@ class LostFileFaultTest {
     }
 
     @Test
-    void nodesStartWithUnreadableFiles() throws Exception {
+    void nodesStartWithUnreadableOrMissingFiles() throws Exception {
         ExternalPrograms.requireProgram("strace");
         LocalCluster cluster = fixture.getCluster();
         fixture.getClients().createTopic(TOPIC, 3);
@@ -89,6 +106,12 @@ class LostFileFaultTest {
         assertAllRecordsOnAllReplicas();
         assertThat(cluster.getDirectory().getLogFile(0)).content().contains("cannot read path=identity");
         assertThat(getPath(controllerId, "raft/log.damaged")).exists();
+
+        cluster.killNode(1);
+        Files.delete(findNewestWalFile(1));
+        cluster.startNode(1);
+        assertAllRecordsOnAllReplicas();
+        assertThat(cluster.getDirectory().getLogFile(1)).content().contains("is missing from directory=wal");
     }
 
     @Test
@@ -129,6 +152,19 @@ class LostFileFaultTest {
             Files.createFile(getPath(brokerId, name));
         }
         fixture.getCluster().resumeNode(brokerId);
+    }
+
+    private Path findNewestWalFile(int brokerId) throws Exception {
+        NavigableMap<Long, Path> pathsByAddress = new TreeMap<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(getPath(brokerId, "wal"), "*.wal")) {
+            for (Path path : paths) {
+                WireReader header =
+                        new WireReader(ByteBuffer.wrap(Files.readAllBytes(path)).position(WAL_HEADER_FIELDS_POSITION));
+                assertThat(path).hasFileName(header.readInt() + ".wal");
+                pathsByAddress.put(header.readLong(), path);
+            }
+        }
+        return pathsByAddress.lastEntry().getValue();
     }
 
     private Path getPath(int nodeId, String name) {

@@ -40,12 +40,12 @@ class VerifiedLoadTest {
             NodeSpec broker = fixture.getCluster().getNode(0);
             try (ReplicaProbe leader = new ReplicaProbe(broker, load.getTopic());
                     WireClient client = new WireClient(broker.host(), broker.kafkaPort())) {
-                var gaps = (OperatorResponse.TopicGaps)
-                        client.callOperator(new OperatorRequest.DescribeGaps(load.getTopic()));
+                var state = (OperatorResponse.TopicState)
+                        client.callOperator(new OperatorRequest.DescribeTopic(load.getTopic()));
                 load.declareOffsetGap(
                         0,
                         leader.fetchState().durablePosition().offset(),
-                        gaps.gapsByPartition().get(0).getMinRecordOffset());
+                        state.topic().partitions().getFirst().getGaps().getMinRecordOffset());
             }
             long acknowledgedCount = load.getProgress().acknowledgedCount();
             List.of(1, 2).forEach(control::startBroker);

@@ -11,8 +11,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -70,13 +72,25 @@ final class RecordingConsumer {
             config.putAll(
                     Map.of("session.timeout.ms", 6_000, "heartbeat.interval.ms", 500, "max.poll.interval.ms", 20_000));
         }
+        boolean commitsAutomatically = protocol.equals("classic") && !workload.hasTransientMembers();
+        if (commitsAutomatically) {
+            config.putAll(Map.of(
+                    "enable.auto.commit",
+                    true,
+                    "interceptor.classes",
+                    List.of(AutoCommitRecorder.class),
+                    AutoCommitRecorder.OWNER_KEY,
+                    this));
+        }
         var consumer = createConsumer(config);
         try {
             consumer.subscribe(List.of(workload.topic()), createListener(consumer));
             long lastCommitNs = System.nanoTime();
             while (!isStopped.getAsBoolean()) {
                 pollRecords(consumer);
-                if (System.nanoTime() - lastCommitNs > COMMIT_INTERVAL_NS && !uncommittedOffsets.isEmpty()) {
+                if (commitsAutomatically) {
+                    uncommittedOffsets.clear();
+                } else if (System.nanoTime() - lastCommitNs > COMMIT_INTERVAL_NS && !uncommittedOffsets.isEmpty()) {
                     commitOffsets(consumer);
                     lastCommitNs = System.nanoTime();
                 }
@@ -142,5 +156,31 @@ final class RecordingConsumer {
         config.putAll(Map.of("auto.offset.reset", "none", "enable.auto.commit", false));
         config.putAll(overrides);
         return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    /** Records the commits that the client makes by itself. It can send the position after any poll. */
+    public static final class AutoCommitRecorder implements ConsumerInterceptor<byte[], byte[]> {
+        static final String OWNER_KEY = "recording.consumer";
+
+        private RecordingConsumer owner;
+
+        @Override
+        public void configure(Map<String, ?> config) {
+            owner = (RecordingConsumer) config.get(OWNER_KEY);
+        }
+
+        @Override
+        public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
+            owner.appendOffsets(Event.Type.COMMIT, records.nextOffsets());
+            return records;
+        }
+
+        @Override
+        public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+            owner.appendOffsets(Event.Type.COMMIT_ACKNOWLEDGE, offsets);
+        }
+
+        @Override
+        public void close() {}
     }
 }

@@ -11,7 +11,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * The parameters of one recording, and the client settings and record format that all its clients share.
  *
  * @param hasTransientMembers whether members join and leave, and give up partitions without committing. Otherwise each
- *     group has one member with the default timeouts, which receives every record exactly once.
+ *     group has one member with the default timeouts, which receives every record exactly once, and the classic one commits
+ *     automatically.
  */
 record Workload(
         String bootstrapServers,

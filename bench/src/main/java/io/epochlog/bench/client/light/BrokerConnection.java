@@ -157,7 +157,8 @@ final class BrokerConnection {
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .option(ChannelOption.SO_SNDBUF, settings.sendBufferSize() < 0 ? null : settings.sendBufferSize())
                 .option(ChannelOption.SO_RCVBUF, settings.receiveBufferSize() < 0 ? null : settings.receiveBufferSize())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, settings.connectTimeoutMs())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)
+                        settings.connectTimeout().backoff(failureCount))
                 .handler(new FrameDecoder())
                 .connect(node.host(), node.port());
         if (!(attempt.channel() instanceof EpollSocketChannel opened)) {

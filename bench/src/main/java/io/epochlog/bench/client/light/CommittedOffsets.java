@@ -1,6 +1,7 @@
 package io.epochlog.bench.client.light;
 
 import io.epochlog.bench.client.ConsumerTask;
+import io.epochlog.bench.client.RunContext;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -85,10 +86,14 @@ final class CommittedOffsets {
                 .setTopics(AssignedPartition.groupByTopic(positioned).stream()
                         .map(CommittedOffsets::createCommitTopic)
                         .toList());
+        RunContext context = network.getContext();
+        long requestTimeUs = context.clock().getTimeUs();
         coordinator.send(
                 OffsetCommitRequest.Builder.forTopicIdsOrNames(request),
                 OffsetCommitResponse.class,
                 response -> {
+                    context.statistics()
+                            .recordOffsetCommit(requestTimeUs, context.clock().getTimeUs());
                     handleCommitted(response.data(), offsets);
                     onCompletion.run();
                 },

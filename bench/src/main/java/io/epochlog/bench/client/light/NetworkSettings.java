@@ -7,7 +7,7 @@ import org.apache.kafka.common.utils.internals.ExponentialBackoff;
 /** The connection properties that producers and consumers share, with the Java client's defaults and backoff curves. */
 record NetworkSettings(
         int requestTimeoutMs,
-        int connectTimeoutMs,
+        ExponentialBackoff connectTimeout,
         int sendBufferSize,
         int receiveBufferSize,
         long metadataMaxAgeMs,
@@ -17,6 +17,7 @@ record NetworkSettings(
     static final Set<String> PROPERTY_NAMES = Set.of(
             "request.timeout.ms",
             "socket.connection.setup.timeout.ms",
+            "socket.connection.setup.timeout.max.ms",
             "send.buffer.bytes",
             "receive.buffer.bytes",
             "metadata.max.age.ms",
@@ -30,7 +31,11 @@ record NetworkSettings(
     static NetworkSettings read(AbstractConfig config) {
         return new NetworkSettings(
                 config.getInt("request.timeout.ms"),
-                config.getLong("socket.connection.setup.timeout.ms").intValue(),
+                new ExponentialBackoff(
+                        config.getLong("socket.connection.setup.timeout.ms"),
+                        2,
+                        config.getLong("socket.connection.setup.timeout.max.ms"),
+                        JITTER),
                 config.getInt("send.buffer.bytes"),
                 config.getInt("receive.buffer.bytes"),
                 config.getLong("metadata.max.age.ms"),

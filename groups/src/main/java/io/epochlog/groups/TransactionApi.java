@@ -1,0 +1,273 @@
+package io.epochlog.groups;
+
+import io.epochlog.groups.transaction.Transaction;
+import io.epochlog.groups.transaction.TransactionCoordinator;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import io.epochlog.replication.transaction.TransactionChannel;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResult;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+
+/** Serves the requests of transactional producers. Confined to the state thread; the shard operations run on the group thread. */
+final class TransactionApi implements TransactionService {
+    private static final int MAX_TRANSACTIONAL_ID_LENGTH = 1_000;
+    private static final long MAX_TIMEOUT_MS = TimeUnit.DAYS.toMillis(1);
+    private static final int FIRST_INIT_VERSION_WITH_FENCED = 4;
+    private static final int FIRST_VERSION_WITH_FENCED = 2;
+    private static final int FIRST_END_VERSION_RAISING_EPOCH = 5;
+
+    private final ControllerChannel controller;
+    private final ShardRouter router;
+    private final TransactionOffsetApi offsets;
+    private final TransactionAdminApi admin;
+
+    TransactionApi(ControllerChannel controller, ShardRouter router, TransactionChannel channel) {
+        this.controller = controller;
+        this.router = router;
+        offsets = new TransactionOffsetApi(router, channel);
+        admin = new TransactionAdminApi(router);
+        channel.setCoordinatorHandler(new TransactionPeerApi(controller, router, offsets));
+    }
+
+    @Override
+    public void handleRequest(ApiMessage request, Client client) {
+        switch (request) {
+            case InitProducerIdRequestData data -> initProducer(data, client);
+            case AddPartitionsToTxnRequestData data -> addPartitions(data, client);
+            case AddOffsetsToTxnRequestData data -> addOffsets(data, client);
+            case EndTxnRequestData data -> endTransaction(data, client);
+            case TxnOffsetCommitRequestData data
+            when !isEnabled() ->
+                client.sendResponse(TxnOffsetCommitRequest.getErrorResponse(data, Errors.INVALID_PRODUCER_ID_MAPPING));
+            case TxnOffsetCommitRequestData data -> offsets.commitOffsets(data, client);
+            case DescribeTransactionsRequestData data -> admin.describeTransactions(data, client::sendResponse);
+            case ListTransactionsRequestData data -> admin.listTransactions(data, client::sendResponse);
+            default -> throw new IllegalArgumentException("apiKey=" + request.apiKey() + " is not a transaction API");
+        }
+    }
+
+    /** Release 0.1.0 can read neither the coordinator's records nor its requests. */
+    private boolean isEnabled() {
+        return controller.getImage().getFeatureVersion() >= FeatureVersion.V2;
+    }
+
+    private void initProducer(InitProducerIdRequestData request, Client client) {
+        String id = request.transactionalId();
+        Function<Errors, InitProducerIdResponseData> errorResponse = error -> new InitProducerIdResponseData()
+                .setErrorCode(adaptError(error, client, FIRST_INIT_VERSION_WITH_FENCED))
+                .setProducerEpoch((short) -1);
+        if (!isEnabled()) {
+            client.sendResponse(errorResponse.apply(Errors.UNSUPPORTED_VERSION));
+        } else if (id.isEmpty()
+                || id.length() > MAX_TRANSACTIONAL_ID_LENGTH
+                || (request.producerId() < 0) != (request.producerEpoch() < 0)) {
+            client.sendResponse(errorResponse.apply(Errors.INVALID_REQUEST));
+        } else if (request.transactionTimeoutMs() <= 0 || request.transactionTimeoutMs() > MAX_TIMEOUT_MS) {
+            client.sendResponse(errorResponse.apply(Errors.INVALID_TRANSACTION_TIMEOUT));
+        } else {
+            ProducerIdentity claimed = request.producerId() < 0
+                    ? null
+                    : new ProducerIdentity(request.producerId(), request.producerEpoch());
+            long spareProducerId = takeProducerId(id, client);
+            submitOperation(
+                    id,
+                    coordinator -> {
+                        ProducerIdentity producer =
+                                coordinator.initProducer(id, request.transactionTimeoutMs(), claimed, spareProducerId);
+                        return new InitProducerIdResponseData()
+                                .setProducerId(producer.producerId())
+                                .setProducerEpoch((short) producer.epoch());
+                    },
+                    errorResponse,
+                    client::sendResponse);
+        }
+    }
+
+    private void addPartitions(AddPartitionsToTxnRequestData request, Client client) {
+        if (client.getContext().apiVersion() >= TransactionService.FIRST_ADD_PARTITIONS_BROKER_VERSION) {
+
+            client.sendResponse(
+                    new AddPartitionsToTxnResponseData().setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code()));
+            return;
+        }
+        TransactionService.removeRepeatedPartitions(request);
+        AddPartitionsToTxnResponseData response = new AddPartitionsToTxnResponseData();
+        List<AddPartitionsToTxnPartitionResult> validResults = new ArrayList<>();
+        List<PartitionId> partitionIds = new ArrayList<>();
+        boolean allValid = true;
+        for (AddPartitionsToTxnTopic requested : request.v3AndBelowTopics()) {
+            Topic topic = controller.getImage().findTopic(requested.name());
+            AddPartitionsToTxnTopicResult topicResult = new AddPartitionsToTxnTopicResult().setName(requested.name());
+            response.resultsByTopicV3AndBelow().add(topicResult);
+            for (int index : requested.partitions()) {
+                AddPartitionsToTxnPartitionResult result =
+                        new AddPartitionsToTxnPartitionResult().setPartitionIndex(index);
+                topicResult.resultsByPartition().add(result);
+                if (topic == null || index < 0 || index >= topic.partitions().size() || topic.isInternal()) {
+                    allValid = false;
+                    result.setPartitionErrorCode((topic != null && topic.isInternal()
+                                    ? Errors.TOPIC_AUTHORIZATION_FAILED
+                                    : Errors.UNKNOWN_TOPIC_OR_PARTITION)
+                            .code());
+                } else {
+                    validResults.add(result);
+                    partitionIds.add(new PartitionId(topic.id(), index));
+                }
+            }
+        }
+        Consumer<Errors> completion = error -> {
+            validResults.forEach(
+                    result -> result.setPartitionErrorCode(adaptError(error, client, FIRST_VERSION_WITH_FENCED)));
+            client.sendResponse(response);
+        };
+        if (allValid && !partitionIds.isEmpty()) {
+            submitAddition(
+                    request.v3AndBelowTransactionalId(),
+                    new ProducerIdentity(request.v3AndBelowProducerId(), request.v3AndBelowProducerEpoch()),
+                    partitionIds,
+                    client,
+                    completion);
+        } else {
+            completion.accept(Errors.OPERATION_NOT_ATTEMPTED);
+        }
+    }
+
+    private void addOffsets(AddOffsetsToTxnRequestData request, Client client) {
+        Consumer<Errors> completion = error -> client.sendResponse(
+                new AddOffsetsToTxnResponseData().setErrorCode(adaptError(error, client, FIRST_VERSION_WITH_FENCED)));
+        PartitionId partitionId = ShardRouter.findOffsetsPartition(controller.getImage(), request.groupId());
+        if (partitionId == null) {
+            completion.accept(Errors.NOT_COORDINATOR);
+        } else {
+            submitAddition(
+                    request.transactionalId(),
+                    new ProducerIdentity(request.producerId(), request.producerEpoch()),
+                    List.of(partitionId),
+                    client,
+                    completion);
+        }
+    }
+
+    private void submitAddition(
+            String id,
+            ProducerIdentity claimed,
+            List<PartitionId> partitionIds,
+            Client client,
+            Consumer<Errors> callback) {
+        long openNanos = client.getOpenNanos();
+        submitOperation(
+                id,
+                coordinator -> {
+                    checkConnection(coordinator, id, openNanos);
+                    coordinator.addPartitions(id, claimed, partitionIds);
+                    coordinator.recordConnection(id, openNanos);
+                    return Errors.NONE;
+                },
+                Function.identity(),
+                error -> respondUnlessOutdated(client, error, () -> callback.accept(error)));
+    }
+
+    private void endTransaction(EndTxnRequestData request, Client client) {
+        String id = request.transactionalId();
+        ProducerIdentity claimed = new ProducerIdentity(request.producerId(), request.producerEpoch());
+        Transaction.Outcome outcome = request.committed() ? Transaction.Outcome.COMMITTED : Transaction.Outcome.ABORTED;
+        boolean raisesEpoch = client.getContext().apiVersion() >= FIRST_END_VERSION_RAISING_EPOCH;
+        long spareProducerId = raisesEpoch && claimed.epoch() == TransactionCoordinator.MAX_CLIENT_EPOCH
+                ? takeProducerId(id, client)
+                : -1;
+        long openNanos = client.getOpenNanos();
+        submitOperation(
+                id,
+                coordinator -> {
+                    if (!raisesEpoch) {
+                        checkConnection(coordinator, id, openNanos);
+                    }
+                    ProducerIdentity next =
+                            coordinator.endTransaction(id, claimed, outcome, raisesEpoch, spareProducerId);
+                    return new EndTxnResponseData()
+                            .setProducerId(next.producerId())
+                            .setProducerEpoch((short) next.epoch());
+                },
+                error -> new EndTxnResponseData().setErrorCode(adaptError(error, client, FIRST_VERSION_WITH_FENCED)),
+                response -> respondUnlessOutdated(
+                        client, Errors.forCode(response.errorCode()), () -> client.sendResponse(response)));
+    }
+
+    private static void checkConnection(TransactionCoordinator coordinator, String id, long openNanos) {
+        if (coordinator.isConnectionOutdated(id, openNanos)) {
+            throw Errors.NETWORK_EXCEPTION.exception();
+        }
+    }
+
+    /** A client that still awaits the response sends the request again on a new connection. */
+    private static void respondUnlessOutdated(Client client, Errors error, Runnable respond) {
+        if (error == Errors.NETWORK_EXCEPTION) {
+            client.closeConnection();
+        } else {
+            respond.run();
+        }
+    }
+
+    private <T> void submitOperation(
+            String id,
+            Function<TransactionCoordinator, T> operation,
+            Function<Errors, T> errorResponse,
+            Consumer<T> callback) {
+        router.submitRequest(id, createRequest(id, operation, errorResponse, callback));
+    }
+
+    /** Most refusals end the producer, so only a confirmed coordinator sends one. */
+    static <T> PendingRequest<T> createRequest(
+            String id,
+            Function<TransactionCoordinator, T> operation,
+            Function<Errors, T> errorResponse,
+            Consumer<T> callback) {
+        return new PendingRequest<T>(
+                        (shard, reply) -> {
+                            TransactionCoordinator coordinator =
+                                    shard.getTransactions().getCoordinator();
+                            coordinator.runOperation(id, () -> operation.apply(coordinator), reply);
+                        },
+                        error -> errorResponse.apply(error.error()),
+                        callback)
+                .requireConfirmationOfErrors();
+    }
+
+    private long takeProducerId(String id, Client client) {
+        Topic topic = controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
+        PartitionId partitionId = ShardRouter.findOffsetsPartition(controller.getImage(), id);
+        return topic == null || partitionId == null
+                ? -1
+                : client.takeProducerId(topic.partitions().size(), partitionId.index());
+    }
+
+    private static short adaptError(Errors error, Client client, int firstVersionWithFenced) {
+        return (error == Errors.PRODUCER_FENCED && client.getContext().apiVersion() < firstVersionWithFenced
+                        ? Errors.INVALID_PRODUCER_EPOCH
+                        : error)
+                .code();
+    }
+}

@@ -1,0 +1,159 @@
+package io.epochlog.groups;
+
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.transaction.PendingOffsets;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import io.epochlog.replication.transaction.TransactionChannel;
+import io.epochlog.replication.transaction.TransactionReply;
+import io.epochlog.replication.transaction.TransactionReply.Status;
+import io.epochlog.replication.transaction.TransactionRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+
+/** Serves TxnOffsetCommit, and the markers of offsets partitions. Confined to the state thread; static methods run on the group thread. */
+final class TransactionOffsetApi {
+    private static final int FIRST_VERSION_ADDING_PARTITION = 5;
+    private static final int FIRST_TOPIC_ID_VERSION = 6;
+
+    private final ShardRouter router;
+    private final TransactionChannel channel;
+
+    private final Map<Writer, Verifications> verificationsByWriter = new HashMap<>();
+
+    /** The commits of one writer that wait for their coordinator's answer, and whether a marker has arrived meanwhile. */
+    private static final class Verifications {
+        private int count;
+        private boolean overtaken;
+    }
+
+    private record Writer(PartitionId partitionId, ProducerIdentity producer) {}
+
+    TransactionOffsetApi(ShardRouter router, TransactionChannel channel) {
+        this.router = router;
+        this.channel = channel;
+    }
+
+    void commitOffsets(TxnOffsetCommitRequestData request, TransactionService.Client client) {
+        RequestContext context = client.getContext();
+        long openNanos = client.getOpenNanos();
+        Consumer<Errors> onError =
+                error -> client.sendResponse(TxnOffsetCommitRequest.getErrorResponse(request, error));
+        // The commit stays with this leadership, because the marker can go to any other.
+        OffsetsPartition partition = router.findLedPartition(request.groupId());
+        if (partition == null) {
+            onError.accept(Errors.NOT_COORDINATOR);
+            return;
+        }
+        ProducerIdentity producer = new ProducerIdentity(request.producerId(), request.producerEpoch());
+        Writer writer = new Writer(partition.getPartitionId(), producer);
+        Verifications running = verificationsByWriter.computeIfAbsent(writer, _ -> new Verifications());
+        running.count++;
+        boolean adding = context.apiVersion() >= FIRST_VERSION_ADDING_PARTITION;
+        channel.sendRequest(
+                new TransactionRequest.Verify(producer, partition.getPartitionId(), request.transactionalId(), adding),
+                verdict -> {
+                    if (--running.count == 0) {
+                        verificationsByWriter.remove(writer, running);
+                    }
+                    if (verdict.status() != Status.ONGOING || running.overtaken) {
+                        onError.accept(convertStatus(verdict.status()));
+                        return;
+                    }
+                    PendingOffsets.Owner owner = new PendingOffsets.Owner(producer, verdict.transactionNumber());
+                    partition.submitRequest(new PendingRequest<Optional<ApiMessage>>(
+                            (shard, reply) -> reply.complete(
+                                    shard.getTransactions().getPendingOffsets().isConnectionOutdated(owner, openNanos)
+                                            ? Optional.empty()
+                                            : Optional.of(runCommit(shard, context, request, owner, openNanos))),
+                            error -> Optional.of(TxnOffsetCommitRequest.getErrorResponse(request, error.error())),
+                            response -> response.ifPresentOrElse(client::sendResponse, client::closeConnection)));
+                });
+    }
+
+    void endTransaction(TransactionRequest.End request, Consumer<TransactionReply> callback) {
+        Verifications running = verificationsByWriter.remove(new Writer(request.partitionId(), request.producer()));
+        if (running != null) {
+            running.overtaken = true;
+        }
+        router.submitToPartition(
+                request.partitionId(),
+                new PendingRequest<TransactionReply>(
+                        (shard, reply) -> {
+                            shard.getTransactions()
+                                    .endPendingOffsets(
+                                            new PendingOffsets.Owner(request.producer(), request.transactionNumber()),
+                                            request.committed());
+                            // Only a write proves that no later leader holds offsets of this transaction.
+                            shard.getWriter().requestWrite();
+                            reply.complete(TransactionReply.ENDED);
+                        },
+                        _ -> TransactionReply.RETRY,
+                        callback));
+    }
+
+    private static Errors convertStatus(Status status) {
+        return switch (status) {
+            case FENCED -> Errors.INVALID_PRODUCER_EPOCH;
+            case UNKNOWN_PRODUCER -> Errors.INVALID_PRODUCER_ID_MAPPING;
+            case NO_TRANSACTION -> Errors.INVALID_TXN_STATE;
+            default -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        };
+    }
+
+    /** Kafka checks the member, as for OffsetCommit. */
+    private static TxnOffsetCommitResponseData runCommit(
+            Shard shard,
+            RequestContext context,
+            TxnOffsetCommitRequestData request,
+            PendingOffsets.Owner owner,
+            long openNanos) {
+        boolean usesTopicIds = context.apiVersion() >= FIRST_TOPIC_ID_VERSION;
+        TxnOffsetCommitResponse.Builder response = TxnOffsetCommitResponse.newBuilder(usesTopicIds);
+        TxnOffsetCommitRequestData validRequest = request.duplicate();
+        for (TxnOffsetCommitRequestTopic requested : validRequest.topics()) {
+            TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
+            Errors error = topic == null && usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            requested.partitions().removeIf(partition -> {
+                boolean unknown = !OffsetCommitApi.hasPartition(topic, partition.partitionIndex());
+                if (unknown) {
+                    response.addPartition(requested.topicId(), requested.name(), partition.partitionIndex(), error);
+                }
+                return unknown;
+            });
+            if (topic != null) {
+                requested.setTopicId(topic.id()).setName(topic.name());
+            }
+        }
+        validRequest.topics().removeIf(topic -> topic.partitions().isEmpty());
+        if (!validRequest.topics().isEmpty()) {
+            CoordinatorResult<TxnOffsetCommitResponseData, CoordinatorRecord> result = shard.callGroup(
+                    request.groupId(),
+                    machine -> machine.getStateMachine().commitTransactionalOffset(context, validRequest));
+            List<OffsetChange> commits =
+                    OffsetCommitApi.convertWithinLimits(shard, request.groupId(), result.records());
+            shard.getOffsetMemory()
+                    .checkPendingOffsets(commits.stream()
+                            .mapToLong(PendingOffsets::estimateHeapBytes)
+                            .sum());
+            commits.forEach(
+                    commit -> shard.getTransactions().getPendingOffsets().addCommit(owner, commit, openNanos));
+            response.merge(result.response());
+        }
+        return response.build().data();
+    }
+}

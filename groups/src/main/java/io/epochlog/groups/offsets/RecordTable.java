@@ -1,0 +1,115 @@
+package io.epochlog.groups.offsets;
+
+import io.epochlog.runtime.codec.Codec;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map that is stored in the offsets log, as one record per key. A write holds only the latest value of each key that has
+ * changed. Values are immutable. Confined to the group thread.
+ */
+public final class RecordTable<K, V> {
+    private final short keyType;
+    private final Codec<K> keyCodec;
+    private final Codec<V> valueCodec;
+    private final ToLongFunction<V> heapEstimator;
+    private final SequencedMap<K, V> values = new LinkedHashMap<>();
+    private final Set<K> changedKeys = new LinkedHashSet<>();
+    private Runnable changeListener = () -> {};
+    private long heapBytes;
+
+    /** Takes the fields of a record. The value of a tombstone is null. */
+    public interface RecordSink {
+        void addRecord(byte[] key, byte @Nullable [] value);
+    }
+
+    /** {@code keyType} is negative, unlike Kafka's. {@code heapEstimator} also bounds the size of a value's record. */
+    public RecordTable(int keyType, Class<K> keyClass, Codec<V> valueCodec, ToLongFunction<V> heapEstimator) {
+        this.keyType = (short) keyType;
+        this.keyCodec = Codec.deriveFrom(keyClass);
+        this.valueCodec = valueCodec;
+        this.heapEstimator = heapEstimator;
+    }
+
+    public @Nullable V findValue(K key) {
+        return values.get(key);
+    }
+
+    /** Returns a view, with the most recently changed value last. */
+    public Collection<V> getValues() {
+        return Collections.unmodifiableCollection(values.values());
+    }
+
+    public long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Changes the map, and adds the change to the next write. Null removes the key. */
+    public void putValue(K key, @Nullable V value) {
+        storeValue(key, value);
+        changedKeys.add(key);
+        changeListener.run();
+    }
+
+    /** Restores the order of {@link #getValues} after a load, since compaction does not keep it. */
+    public void sortValues(Comparator<V> order) {
+        values.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(order))
+                .map(Map.Entry::copyOf)
+                .toList()
+                .forEach(entry -> values.putLast(entry.getKey(), entry.getValue()));
+    }
+
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
+    }
+
+    public void writeChanges(RecordSink sink) {
+        changedKeys.forEach(key -> writeRecord(key, sink));
+        changedKeys.clear();
+    }
+
+    /** Returns a task for each key, which writes the value that the key has when it runs. */
+    public List<Runnable> listCopyTasks(RecordSink sink) {
+        return values.keySet().stream()
+                .<Runnable>map(key -> () -> writeRecord(key, sink))
+                .toList();
+    }
+
+    /** Applies a record from the log, or returns false if it is not of this table. */
+    public boolean loadRecord(ByteBuffer key, @Nullable ByteBuffer value) {
+        if (key.getShort(0) != keyType) {
+            return false;
+        }
+        storeValue(keyCodec.decode(key.position(Short.BYTES)), value == null ? null : valueCodec.decode(value));
+        return true;
+    }
+
+    private void storeValue(K key, @Nullable V value) {
+        V previous = value == null ? values.remove(key) : values.putLast(key, value);
+        heapBytes += (value == null ? 0 : heapEstimator.applyAsLong(value))
+                - (previous == null ? 0 : heapEstimator.applyAsLong(previous));
+    }
+
+    private void writeRecord(K key, RecordSink sink) {
+        ByteBuffer keyBytes = keyCodec.encode(key);
+        V value = values.get(key);
+        sink.addRecord(
+                ByteBuffer.allocate(Short.BYTES + keyBytes.remaining())
+                        .putShort(keyType)
+                        .put(keyBytes)
+                        .array(),
+                value == null ? null : Utils.toArray(valueCodec.encode(value)));
+    }
+}

@@ -1,0 +1,42 @@
+package io.epochlog.groups.transaction;
+
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import io.epochlog.runtime.codec.Codec;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+
+/** An offset that a transaction has committed for a group, until its marker. {@code sequence} orders them by arrival. */
+public record PendingOffset(
+        long sequence,
+        ProducerIdentity producer,
+        long transactionNumber,
+        String groupId,
+        String topicName,
+        UUID topicId,
+        CommittedOffset offset) {
+    public static final Codec<PendingOffset> CODEC = Codec.deriveFrom(PendingOffset.class);
+
+    public long estimateHeapBytes() {
+        return estimateHeapBytes(groupId, topicName, offset);
+    }
+
+    static long estimateHeapBytes(String groupId, String topicName, CommittedOffset offset) {
+        return 400
+                + 3L
+                        * (groupId.length()
+                                + topicName.length()
+                                + offset.metadata().length());
+    }
+
+    OffsetChange toChange() {
+        return new OffsetChange(
+                groupId,
+                topicName,
+                new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()),
+                List.of(offset),
+                false);
+    }
+}

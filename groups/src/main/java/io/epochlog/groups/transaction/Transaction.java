@@ -1,0 +1,72 @@
+package io.epochlog.groups.transaction;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * The latest transaction of a transactional ID.
+ *
+ * @param producer the identity in its batches
+ * @param partitionIds ascending; empty once all have their markers
+ * @param forcedEpochSum {@link TransactionHost#sumForcedEpochs}, with each partition as it was when it was added
+ */
+public record Transaction(
+        long number,
+        ProducerIdentity producer,
+        Outcome outcome,
+        long startTimeMs,
+        List<PartitionId> partitionIds,
+        long forcedEpochSum) {
+    /** Ordinals are stored: append only. */
+    public enum Outcome {
+        UNDECIDED,
+        COMMITTED,
+        ABORTED
+    }
+
+    public boolean isOngoing() {
+        return outcome == Outcome.UNDECIDED;
+    }
+
+    /** Returns whether it is decided, but a partition may still lack its marker. */
+    public boolean isEnding() {
+        return !isOngoing() && !partitionIds.isEmpty();
+    }
+
+    public boolean isComplete() {
+        return !isOngoing() && partitionIds.isEmpty();
+    }
+
+    boolean containsPartition(PartitionId partitionId) {
+        return Collections.binarySearch(partitionIds, partitionId) >= 0;
+    }
+
+    Transaction withOutcome(Outcome newOutcome) {
+        return new Transaction(number, producer, newOutcome, startTimeMs, partitionIds, forcedEpochSum);
+    }
+
+    Transaction withPartitions(List<PartitionId> newPartitionIds) {
+        return new Transaction(number, producer, outcome, startTimeMs, newPartitionIds, forcedEpochSum);
+    }
+
+    Transaction addPartitions(List<PartitionId> addedIds, ToLongFunction<List<PartitionId>> forcedEpochs) {
+        List<PartitionId> newIds = addedIds.stream()
+                .distinct()
+                .filter(id -> !containsPartition(id))
+                .toList();
+        List<PartitionId> allIds = new ArrayList<>(partitionIds);
+        allIds.addAll(newIds);
+        Collections.sort(allIds);
+        return new Transaction(
+                number,
+                producer,
+                outcome,
+                startTimeMs,
+                List.copyOf(allIds),
+                forcedEpochSum + forcedEpochs.applyAsLong(newIds));
+    }
+}

@@ -1,0 +1,351 @@
+package io.epochlog.groups.transaction;
+
+import io.epochlog.groups.offsets.RecordTable;
+import io.epochlog.groups.transaction.ProducerRegistration.Cause;
+import io.epochlog.groups.transaction.ProducerRegistration.Handover;
+import io.epochlog.groups.transaction.Transaction.Outcome;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import io.epochlog.replication.transaction.TransactionReply;
+import io.epochlog.replication.transaction.TransactionReply.Status;
+import io.epochlog.replication.transaction.TransactionRequest;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Timer;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of the transactional IDs of one offsets partition. Its state includes uncommitted changes, so the caller
+ * holds each result until those are committed. A refusal is an {@link ApiException}. Confined to the group thread.
+ */
+public final class TransactionCoordinator {
+    /** No client gets a higher epoch, so that a forced abort can always raise it without a new producer ID. */
+    public static final int MAX_CLIENT_EPOCH = Short.MAX_VALUE - 1;
+
+    private static final long MAX_WAIT_MS = 2_000;
+
+    private final EventLoop clock;
+    private final RecordTable<String, ProducerRegistration> table;
+    private final TransactionHost host;
+    private final TransactionMetrics metrics;
+    private final Registrations registrations;
+    private final ConnectionOrder<String> connectionOrder;
+    private final Map<String, Timer> timeoutsById = new HashMap<>();
+    private final Map<String, Set<Runnable>> waitersById = new HashMap<>();
+
+    public TransactionCoordinator(
+            EventLoop clock,
+            RecordTable<String, ProducerRegistration> table,
+            TransactionHost host,
+            TransactionMetrics metrics) {
+        this.clock = clock;
+        this.table = table;
+        this.host = host;
+        this.metrics = metrics;
+
+        connectionOrder = new ConnectionOrder<>(clock.getMonotonicNanos());
+        registrations = new Registrations(clock, table, host, connectionOrder::removeKey);
+    }
+
+    /** See {@link ConnectionOrder}. Follows {@link #addPartitions} for a client's own request. */
+    public void recordConnection(String id, long connectionOpenNanos) {
+        connectionOrder.recordAddition(id, connectionOpenNanos);
+    }
+
+    /** Returns whether a request of protocol version 1 from that connection could be meant for an earlier transaction. */
+    public boolean isConnectionOutdated(String id, long connectionOpenNanos) {
+        return table.findValue(id) != null && connectionOrder.isOutdated(id, connectionOpenNanos);
+    }
+
+    /** Finishes the decided transactions. Timeouts start anew, since another broker's clock measured them so far. */
+    public void resumeTransactions() {
+        for (ProducerRegistration registration : List.copyOf(table.getValues())) {
+            Transaction transaction = registration.transaction();
+            if (transaction != null && transaction.isOngoing()) {
+                startTimeout(registration);
+            } else if (transaction != null && transaction.isEnding()) {
+                sendMarkers(registration.transactionalId(), transaction);
+            }
+        }
+    }
+
+    public void cancelTimeouts() {
+        timeoutsById.values().forEach(Timer::cancel);
+    }
+
+    /** Runs an operation on {@code id}. If it meets the previous transaction's markers, it waits, which spares the client a backoff. */
+    public <T> void runOperation(String id, Supplier<T> operation, CompletableFuture<T> reply) {
+        try {
+            reply.complete(operation.get());
+        } catch (ConcurrentTransactionsException exception) {
+            Set<Runnable> waiters = waitersById.computeIfAbsent(id, _ -> new LinkedHashSet<>());
+            Runnable waiter = () -> runOperation(id, operation, reply);
+            waiters.add(waiter);
+            host.scheduleTask(MAX_WAIT_MS, () -> {
+                if (waiters.remove(waiter)) {
+                    reply.completeExceptionally(exception);
+                }
+            });
+        } catch (ApiException exception) {
+            reply.completeExceptionally(exception);
+        }
+    }
+
+    /**
+     * InitProducerId: aborts any ongoing transaction, and returns an identity that fences all earlier ones.
+     *
+     * @param claimed the caller's identity if it recovers from an error, and null for a new instance
+     * @param spareProducerId an unused ID, or -1 if the broker has none
+     */
+    public ProducerIdentity initProducer(
+            String id, int timeoutMs, @Nullable ProducerIdentity claimed, long spareProducerId) {
+        ProducerRegistration known = table.findValue(id);
+        Handover handover = claimed == null ? null : new Handover(claimed, Cause.INIT_REQUEST);
+        if (known == null) {
+            ProducerIdentity producer = createIdentity(spareProducerId);
+            registrations.addRegistration(
+                    new ProducerRegistration(id, producer, handover, timeoutMs, null, clock.getWallClockMs()));
+            connectionOrder.trustAllConnections(id);
+            return producer;
+        }
+        Cause cause = known.findHandoverCause(claimed);
+        Transaction last = known.transaction();
+        // Once the current identity has been used, its holder has left the previous one, and the request is a delayed
+        // copy.
+        if (claimed != null
+                && !claimed.equals(known.producer())
+                && (cause == null || (last != null && last.producer().equals(known.producer())))) {
+            throw Errors.PRODUCER_FENCED.exception();
+        }
+        if (last != null && !last.isComplete()) {
+            if (last.isOngoing()) {
+                forceAbort(known, last, claimed != null);
+            }
+            throw Errors.CONCURRENT_TRANSACTIONS.exception();
+        }
+        ProducerIdentity producer = cause != null && known.producer().epoch() <= MAX_CLIENT_EPOCH
+                ? known.producer()
+                : computeNextIdentity(known.producer(), spareProducerId);
+        registrations.putRegistration(
+                new ProducerRegistration(id, producer, handover, timeoutMs, last, clock.getWallClockMs()));
+        connectionOrder.trustAllConnections(id);
+        return producer;
+    }
+
+    /** Adds partitions to the ongoing transaction, or begins one with them. It always writes, which proves the leadership. */
+    public Transaction addPartitions(String id, ProducerIdentity claimed, List<PartitionId> partitionIds) {
+        ProducerRegistration known = getCheckedRegistration(id, claimed);
+        checkNotEnding(known);
+        Transaction ongoing = known.findOngoingTransaction();
+        Transaction extended = (ongoing != null ? ongoing : createTransaction(known))
+                .addPartitions(partitionIds, host::sumForcedEpochs);
+        registrations.growRegistration(known, known.withTransaction(extended, clock.getWallClockMs()));
+        if (ongoing == null) {
+            startTimeout(known);
+        }
+        return extended;
+    }
+
+    /** Returns the ongoing transaction, which must include the partition. */
+    public Transaction verifyPartition(String id, ProducerIdentity claimed, PartitionId partitionId) {
+        Transaction ongoing = getCheckedRegistration(id, claimed).findOngoingTransaction();
+        if (ongoing == null || !ongoing.containsPartition(partitionId)) {
+            throw Errors.INVALID_TXN_STATE.exception();
+        }
+        return ongoing;
+    }
+
+    /**
+     * EndTxn: decides the transaction, and returns the identity for the next one. The markers follow the decision's commit.
+     *
+     * @param raisesEpoch true in protocol version 2
+     */
+    public ProducerIdentity endTransaction(
+            String id, ProducerIdentity claimed, Outcome outcome, boolean raisesEpoch, long spareProducerId) {
+        ProducerRegistration stored = table.findValue(id);
+        if (stored != null && stored.findHandoverCause(claimed) != null) {
+            return repeatEnd(stored, claimed, outcome, raisesEpoch, spareProducerId);
+        }
+        ProducerRegistration known = getCheckedRegistration(id, claimed);
+        Transaction ongoing = known.findOngoingTransaction();
+        if (ongoing == null) {
+            Transaction last = known.transaction();
+            if (!raisesEpoch && last != null && last.producer().equals(claimed) && last.outcome() == outcome) {
+                return claimed;
+            }
+            if (!raisesEpoch || outcome == Outcome.COMMITTED) {
+                throw Errors.INVALID_TXN_STATE.exception();
+            }
+            // The client cannot know whether one of its requests began a transaction, and one may still arrive.
+            checkNotEnding(known);
+            ongoing = createTransaction(known);
+        }
+        if (outcome == Outcome.COMMITTED && host.sumForcedEpochs(ongoing.partitionIds()) > ongoing.forcedEpochSum()) {
+            // A partition that has lost all of the transaction's batches cannot report that itself.
+            forceAbort(known, ongoing, true);
+            throw Errors.PRODUCER_FENCED.exception();
+        }
+        ProducerRegistration next = raisesEpoch
+                ? known.withProducer(
+                        computeNextIdentity(claimed, spareProducerId), new Handover(claimed, Cause.END_REQUEST))
+                : known;
+        decideTransaction(next, ongoing.withOutcome(outcome));
+        return next.producer();
+    }
+
+    /** Answers a partition in which a transaction of the request's producer is open. */
+    public TransactionReply resolveTransaction(TransactionRequest.Resolve request) {
+        ProducerRegistration known =
+                registrations.findByTransactionOwner(request.producer().producerId());
+        Transaction last = known == null ? null : known.transaction();
+        if (known == null || last == null || !last.producer().equals(request.producer())) {
+            return new TransactionReply(Status.NO_TRANSACTION, 0);
+        }
+        // A complete transaction lists no partitions, and a forced election can have opened an earlier one again. The
+        // outcome then applies only if no other transaction had that identity.
+        boolean needsUniqueIdentity = last.isComplete()
+                || (last.outcome() == Outcome.COMMITTED
+                        && request.reason() == TransactionRequest.Reason.FORCED_ELECTION);
+        if (needsUniqueIdentity
+                ? known.findHandoverCause(last.producer()) != Cause.END_REQUEST
+                : !last.containsPartition(request.partitionId())) {
+            return new TransactionReply(Status.NO_TRANSACTION, 0);
+        }
+        if (last.isOngoing() && request.reason() == TransactionRequest.Reason.REVIEW) {
+            return new TransactionReply(Status.ONGOING, last.number());
+        }
+        if (last.isOngoing()) {
+            forceAbort(known, last, true);
+        }
+        return new TransactionReply(
+                last.outcome() == Outcome.COMMITTED ? Status.COMMITTED : Status.ABORTED, last.number());
+    }
+
+    /** Answers an EndTxn that has the previous identity: a retry, or one that a forced abort has overtaken. */
+    private ProducerIdentity repeatEnd(
+            ProducerRegistration known,
+            ProducerIdentity claimed,
+            Outcome outcome,
+            boolean raisesEpoch,
+            long spareProducerId) {
+        Transaction last = known.transaction();
+        Cause cause = last != null && last.producer().equals(claimed) ? known.findHandoverCause(claimed) : null;
+        if (cause == Cause.END_REQUEST) {
+            if (Objects.requireNonNull(last).outcome() != outcome) {
+                throw Errors.INVALID_TXN_STATE.exception();
+            }
+            return known.producer();
+        }
+        if (cause != Cause.FORCED_ABORT || !raisesEpoch || outcome == Outcome.COMMITTED) {
+            throw Errors.PRODUCER_FENCED.exception();
+        }
+        if (known.producer().epoch() <= MAX_CLIENT_EPOCH) {
+            return known.producer();
+        }
+        ProducerIdentity producer = createIdentity(spareProducerId);
+        registrations.putRegistration(known.withProducer(producer, known.handover()));
+        return producer;
+    }
+
+    /** Raises the epoch too, or the producer could continue as if its next batches began a transaction, and commit only those. */
+    private void forceAbort(ProducerRegistration known, Transaction ongoing, boolean producerMayRecover) {
+        ProducerIdentity producer = known.producer();
+        decideTransaction(
+                known.withProducer(
+                        new ProducerIdentity(producer.producerId(), producer.epoch() + 1),
+                        producerMayRecover ? new Handover(producer, Cause.FORCED_ABORT) : null),
+                ongoing.withOutcome(Outcome.ABORTED));
+    }
+
+    private void decideTransaction(ProducerRegistration known, Transaction decided) {
+        String id = known.transactionalId();
+
+        Timer timeout = timeoutsById.remove(id);
+        if (timeout != null) {
+            timeout.cancel();
+        }
+        registrations.putRegistration(known.withTransaction(decided, clock.getWallClockMs()));
+        // A marker for a decision that is later truncated would split the transaction.
+        host.runAfterCommit(() -> {
+            (decided.outcome() == Outcome.COMMITTED ? metrics.commits() : metrics.aborts()).increment();
+            if (decided.isEnding()) {
+                sendMarkers(id, decided);
+            }
+        });
+    }
+
+    private void sendMarkers(String id, Transaction decided) {
+        host.sendMarkers(decided, () -> {
+            ProducerRegistration known = Objects.requireNonNull(table.findValue(id));
+            registrations.putRegistration(
+                    known.withTransaction(decided.withPartitions(List.of()), clock.getWallClockMs()));
+            Set<Runnable> waiters = waitersById.remove(id);
+            if (waiters != null) {
+                waiters.forEach(Runnable::run);
+                waiters.clear();
+            }
+        });
+    }
+
+    private void startTimeout(ProducerRegistration registration) {
+        String id = registration.transactionalId();
+        timeoutsById.put(id, host.scheduleTask(registration.timeoutMs(), () -> {
+            ProducerRegistration known = Objects.requireNonNull(table.findValue(id));
+            metrics.timeouts().increment();
+            forceAbort(known, Objects.requireNonNull(known.findOngoingTransaction()), true);
+        }));
+    }
+
+    private Transaction createTransaction(ProducerRegistration known) {
+        Transaction last = known.transaction();
+        return new Transaction(
+                last == null ? 1 : last.number() + 1,
+                known.producer(),
+                Outcome.UNDECIDED,
+                clock.getWallClockMs(),
+                List.of(),
+                0);
+    }
+
+    private ProducerRegistration getCheckedRegistration(String id, ProducerIdentity claimed) {
+        ProducerRegistration known = table.findValue(id);
+        if (known == null
+                || (known.producer().producerId() != claimed.producerId()
+                        && known.findHandoverCause(claimed) == null)) {
+            throw Errors.INVALID_PRODUCER_ID_MAPPING.exception();
+        }
+        if (!known.producer().equals(claimed) || claimed.epoch() > MAX_CLIENT_EPOCH) {
+            throw Errors.PRODUCER_FENCED.exception();
+        }
+        return known;
+    }
+
+    private static void checkNotEnding(ProducerRegistration known) {
+        if (known.transaction() != null && known.transaction().isEnding()) {
+            throw Errors.CONCURRENT_TRANSACTIONS.exception();
+        }
+    }
+
+    private static ProducerIdentity computeNextIdentity(ProducerIdentity producer, long spareProducerId) {
+        return producer.epoch() < MAX_CLIENT_EPOCH
+                ? new ProducerIdentity(producer.producerId(), producer.epoch() + 1)
+                : createIdentity(spareProducerId);
+    }
+
+    private static ProducerIdentity createIdentity(long spareProducerId) {
+        if (spareProducerId < 0) {
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+        }
+        return new ProducerIdentity(spareProducerId, 0);
+    }
+}

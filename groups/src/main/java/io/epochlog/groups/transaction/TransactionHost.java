@@ -1,0 +1,27 @@
+package io.epochlog.groups.transaction;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.Timer;
+import java.util.List;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+
+/** What a {@link TransactionCoordinator} needs from its offsets partition. No callback runs after that is unloaded. */
+public interface TransactionHost {
+    /** Runs {@code task} once all changes so far are committed. */
+    void runAfterCommit(Runnable task);
+
+    Timer scheduleTask(long delayMs, Runnable task);
+
+    /** Runs {@code onComplete} once every partition of a decided transaction has committed its marker, or is deleted. */
+    void sendMarkers(Transaction transaction, Runnable onComplete);
+
+    /** Returns a sum over the partitions that increases with each forced election of one of them. */
+    long sumForcedEpochs(List<PartitionId> partitionIds);
+
+    /** Returns the heap that the registrations may take. */
+    long getMaxHeapBytes();
+
+    /** Logs a refusal at a limit, and returns its exception. */
+    ApiException recordRefusal(Errors error, String message);
+}

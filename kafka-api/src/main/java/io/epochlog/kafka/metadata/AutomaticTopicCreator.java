@@ -1,0 +1,60 @@
+package io.epochlog.kafka.metadata;
+
+import io.epochlog.kafka.audit.AuditLog;
+import io.epochlog.kafka.common.CompletionBarrier;
+import io.epochlog.kafka.security.AccessGate;
+import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.Exchange;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicIds;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.common.message.MetadataRequestData;
+
+/** Creates the unknown topics of a Metadata request, if {@code auto.create.topics.enable} is set. Confined to the state thread. */
+record AutomaticTopicCreator(BrokerContext context) {
+    /** A client asks again for the others. */
+    private static final int MAX_TOPICS_PER_REQUEST = 100;
+
+    private static final int TIMEOUT_MS = 2_000;
+    private static final String ACTION = "CreateTopicAutomatically";
+
+    /** Runs {@code onComplete} once the image has the topics that could be created, inside the call if there are none. */
+    void createMissingTopics(Exchange exchange, MetadataRequestData request, Runnable onComplete) {
+        CompletionBarrier barrier = new CompletionBarrier(onComplete);
+        if (request.allowAutoTopicCreation()
+                && request.topics() != null
+                && context.getImage().getClusterSettings().isAutomaticCreationEnabled()) {
+            request.topics().stream()
+                    .map(MetadataRequestData.MetadataRequestTopic::name)
+                    .filter(name -> name != null
+                            && context.getImage().findTopic(name) == null
+                            && !name.equals(Topic.OFFSETS_TOPIC_NAME))
+                    .filter(name -> org.apache.kafka.common.internals.Topic.isValid(name)
+                            && AccessGate.mayCreateTopic(context, exchange.getSession(), name))
+                    .distinct()
+                    .limit(MAX_TOPICS_PER_REQUEST)
+                    .forEach(name -> createTopic(exchange, name, barrier));
+        }
+        barrier.completePart();
+    }
+
+    private void createTopic(Exchange exchange, String name, CompletionBarrier barrier) {
+        AuditLog.logRequest(exchange, ACTION, List.of("topic=" + name));
+        UUID topicId = TopicIds.generateId(context.getImage(), context.runtime().random());
+        barrier.addPart();
+        context.sendToController(
+                new ControllerRequest.CreateTopic(topicId, name, -1, -1, List.of(), Map.of(), false),
+                TIMEOUT_MS,
+                reply -> {
+                    AuditLog.logResult(
+                            exchange,
+                            ACTION,
+                            reply instanceof ControllerReply.Failure failure ? failure.message() : "success");
+                    barrier.completePart();
+                });
+    }
+}

@@ -1,0 +1,92 @@
+package io.epochlog.kafka.session;
+
+import io.epochlog.metadata.QuotaType;
+import io.epochlog.runtime.EventLoop;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies quotas to one connection, as Kafka does: a response names a pause, during which no request is read. Confined to the state thread. */
+final class SessionThrottle {
+    /** Bounds the time until a change of the quotas ends a pause. */
+    private static final long REVIEW_INTERVAL_MS = 1_000;
+
+    private final Session session;
+    private final QuotaMeters meters;
+    private final Map<QuotaType, QuotaMeters.Quota> quotas = new EnumMap<>(QuotaType.class);
+    private @Nullable Object resolvedDefinitions;
+    private long resumeMs = Long.MIN_VALUE;
+    private boolean paused;
+
+    SessionThrottle(Session session, QuotaMeters meters) {
+        this.session = session;
+        this.meters = meters;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    boolean hasProducerQuota() {
+        return quotas.containsKey(QuotaType.PRODUCER_BYTE_RATE);
+    }
+
+    /** Keeps the pause after one response short. */
+    int limitFetchBytes(int requestedBytes) {
+        resolveQuotas();
+        QuotaMeters.Quota quota = quotas.get(QuotaType.CONSUMER_BYTE_RATE);
+        return quota == null
+                ? requestedBytes
+                : (int) Math.min(requestedBytes, 1 + quota.rate() * QuotaMeters.BURST_MS / 1e3);
+    }
+
+    /** Charges a completed request, and returns what to send in place of {@code response}. */
+    @Nullable
+    ResponseFrame chargeExchange(Exchange exchange, @Nullable ResponseFrame response) {
+        resolveQuotas();
+        int pauseMs = chargeQuota(QuotaType.REQUEST_PERCENTAGE, 1);
+        if (exchange.isProduce()) {
+            pauseMs = Math.max(pauseMs, chargeQuota(QuotaType.PRODUCER_BYTE_RATE, exchange.getSizeBytes()));
+        } else if (exchange.isFetch() && response != null) {
+            pauseMs = Math.max(pauseMs, chargeQuota(QuotaType.CONSUMER_BYTE_RATE, response.getMaxSizeBytes()));
+        }
+        if (pauseMs == 0) {
+            return response;
+        }
+        resumeMs = Math.max(resumeMs, session.getContext().getLoop().getEventMs() + pauseMs);
+        if (!paused) {
+            reviewPause();
+        }
+        return response == null ? null : exchange.addThrottleTime(response, pauseMs);
+    }
+
+    private int chargeQuota(QuotaType type, long amount) {
+        QuotaMeters.Quota quota = quotas.get(type);
+        return quota == null ? 0 : meters.chargeQuota(quota, amount);
+    }
+
+    private void reviewPause() {
+        EventLoop loop = session.getContext().getLoop();
+        resolveQuotas();
+        paused = !session.isClosed() && resumeMs > loop.getEventMs();
+        if (paused) {
+            loop.scheduleMs(Math.min(REVIEW_INTERVAL_MS, resumeMs - loop.getEventMs()), this::reviewPause);
+        }
+        session.updateReadingPaused();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void resolveQuotas() {
+        if (resolvedDefinitions != meters.getDefinitions() && session.isAuthenticated()) {
+            resolvedDefinitions = meters.getDefinitions();
+            for (QuotaType type : QuotaType.values()) {
+                QuotaMeters.Quota previous = quotas.get(type);
+                if (!Objects.equals(
+                        previous, quotas.compute(type, (_, _) -> meters.findQuota(session.getClientName(), type)))) {
+                    resumeMs = Long.MIN_VALUE;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.epochlog.replication.call;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each request of a {@link CallProtocol} to its broker, which can be this one. Confined to the state thread. */
+public final class CallChannel<Q, R> {
+    private static final long REVIEW_INTERVAL_MS = 100;
+
+    private final NodeRuntime runtime;
+    private final ControllerChannel controller;
+    private final CallProtocol<Q, R> protocol;
+    private final ToIntFunction<Q> router;
+    private final CallProtocol.Handler<Q, R> handler;
+    private final Map<Integer, CallLink<Q, R>> linksByBrokerId = new TreeMap<>();
+    private boolean reviewScheduled;
+
+    /** {@code router} returns the broker that a request is for according to the current metadata, or -1. */
+    public CallChannel(
+            NodeRuntime runtime,
+            ControllerChannel controller,
+            CallProtocol<Q, R> protocol,
+            ToIntFunction<Q> router,
+            CallProtocol.Handler<Q, R> handler) {
+        this.runtime = runtime;
+        this.controller = controller;
+        this.protocol = protocol;
+        this.router = router;
+        this.handler = handler;
+        runtime.network().listen(protocol.service(), Responder::new);
+    }
+
+    /** Returns the broker ID of the partition's live leader, or -1. */
+    public static int findLiveLeader(MetadataImage image, @Nullable PartitionId partitionId) {
+        PartitionState state = partitionId == null ? null : image.findPartition(partitionId);
+        BrokerIncarnation leader = state == null ? null : state.leader();
+        return leader != null && image.isLive(leader) ? leader.brokerId() : -1;
+    }
+
+    /** The callback runs exactly once, never inside the call. */
+    public void sendRequest(Q request, Consumer<R> callback) {
+        int brokerId = router.applyAsInt(request);
+        if (brokerId < 0) {
+            runtime.loop().execute(() -> callback.accept(protocol.failureReply()));
+        } else if (brokerId == runtime.nodeId()) {
+            runtime.loop()
+                    .execute(() -> handler.handleRequest(
+                            request, reply -> runtime.loop().execute(() -> callback.accept(reply))));
+        } else {
+            getOrOpenLink(brokerId).sendRequest(request, callback);
+            scheduleReview();
+        }
+    }
+
+    private CallLink<Q, R> getOrOpenLink(int brokerId) {
+        CallLink<Q, R> link = linksByBrokerId.get(brokerId);
+        if (link == null || link.isClosed()) {
+            link = new CallLink<>(
+                    runtime,
+                    protocol,
+                    brokerId,
+                    Objects.requireNonNull(controller.getImage().findBroker(brokerId))
+                            .profile()
+                            .peerEndpoint());
+            linksByBrokerId.put(brokerId, link);
+        }
+        return link;
+    }
+
+    private void scheduleReview() {
+        if (!reviewScheduled) {
+            reviewScheduled = true;
+            runtime.loop().scheduleMs(REVIEW_INTERVAL_MS, this::reviewCalls);
+        }
+    }
+
+    /** A frozen broker closes no connection, so its calls are given up as soon as they are for another broker. */
+    private void reviewCalls() {
+        reviewScheduled = false;
+        linksByBrokerId.forEach((brokerId, link) -> {
+            link.closeIfSilent();
+            link.failCalls(request -> router.applyAsInt(request) != brokerId);
+            if (link.hasCalls()) {
+                scheduleReview();
+            }
+        });
+    }
+
+    private final class Responder implements PeerListener {
+        private final PeerConnection connection;
+
+        Responder(PeerConnection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void handleMessage(ByteBuffer bytes) {
+            CallProtocol.Frame frame = connection.decodeMessage(CallProtocol.Frame.CODEC, bytes);
+            long callId = frame.callId();
+            handler.handleRequest(
+                    protocol.requestCodec().decode(frame.body()),
+                    reply -> connection.sendMessage(
+                            CallProtocol.Frame.CODEC,
+                            new CallProtocol.Frame(callId, protocol.replyCodec().encode(reply))));
+        }
+
+        @Override
+        public void handleClose(CloseReason reason) {
+            // The sender repeats its requests.
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.epochlog.replication.retention;
+
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.call.CallChannel;
+import io.epochlog.replication.call.CallProtocol;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.network.PeerService;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Carries a broker's {@link RetentionRequest}s. Confined to the state thread. */
+public final class RetentionChannel {
+    private static final CallProtocol<RetentionRequest, RetentionReply> PROTOCOL = new CallProtocol<>(
+            PeerService.RETENTION,
+            Codec.deriveFrom(RetentionRequest.class),
+            Codec.deriveFrom(RetentionReply.class),
+            RetentionReply.FAILURE);
+
+    private final ControllerChannel controller;
+    private final Function<RetentionRequest.Bound, Map<PartitionId, Long>> localBounds;
+    private final CallChannel<RetentionRequest, RetentionReply> calls;
+    private CallProtocol.Handler<RetentionRequest.Release, RetentionReply> releaseHandler =
+            (_, callback) -> callback.accept(RetentionReply.FAILURE);
+
+    public RetentionChannel(
+            NodeRuntime runtime,
+            ControllerChannel controller,
+            Function<RetentionRequest.Bound, Map<PartitionId, Long>> localBounds) {
+        this.controller = controller;
+        this.localBounds = localBounds;
+        calls = new CallChannel<>(runtime, controller, PROTOCOL, this::findDestinationBroker, this::dispatchRequest);
+    }
+
+    public void setReleaseHandler(CallProtocol.Handler<RetentionRequest.Release, RetentionReply> handler) {
+        releaseHandler = handler;
+    }
+
+    /** Gathers a bound of each partition from all live brokers; log starts only if a topic has ever had a retention limit. */
+    public void collectBounds(RetentionRequest.Bound bound, Consumer<Map<PartitionId, Long>> callback) {
+        MetadataImage image = controller.getImage();
+        Set<Integer> awaitedBrokerIds = new TreeSet<>();
+        if (image.getFeatureVersion() >= FeatureVersion.V2
+                && (bound != RetentionRequest.Bound.LOG_START
+                        || image.getTopics().stream()
+                                .anyMatch(topic -> topic.config().mayHaveExpiredRecords()))) {
+            image.getBrokers()
+                    .forEach(broker -> awaitedBrokerIds.add(broker.identity().brokerId()));
+        }
+        Map<PartitionId, Long> offsets = new HashMap<>();
+        if (awaitedBrokerIds.isEmpty()) {
+            callback.accept(offsets);
+        }
+        awaitedBrokerIds.forEach(brokerId ->
+                calls.sendRequest(new RetentionRequest.ListBounds(brokerId, bound), reply -> {
+                    offsets.putAll(reply.offsets());
+                    awaitedBrokerIds.remove(brokerId);
+                    if (awaitedBrokerIds.isEmpty()) {
+                        callback.accept(offsets);
+                    }
+                }));
+    }
+
+    /** Asks one protected group. See {@link RetentionRequest.Release}. */
+    public void requestRelease(
+            String groupId, Map<PartitionId, Long> offsets, boolean partial, Consumer<RetentionReply> callback) {
+        calls.sendRequest(
+                new RetentionRequest.Release(
+                        groupId, offsets, partial, controller.getImage().getIndex()),
+                callback);
+    }
+
+    /**
+     * Lowers each of {@code offsets} to what all groups that protect its topic in the current image have released, or to -1 if
+     * one did not answer. Without such groups, the callback runs inside the call.
+     */
+    public void limitToReleased(
+            Map<PartitionId, Long> offsets, boolean partial, Consumer<Map<PartitionId, Long>> callback) {
+        Map<String, Map<PartitionId, Long>> offsetsByGroupId = new TreeMap<>();
+        offsets.forEach((partitionId, offset) -> {
+            Topic topic = controller.getImage().findTopic(partitionId.topicId());
+            if (topic != null) {
+                topic.config()
+                        .protectedGroupIds()
+                        .forEach(groupId -> offsetsByGroupId
+                                .computeIfAbsent(groupId, _ -> new TreeMap<>())
+                                .put(partitionId, offset));
+            }
+        });
+        Map<PartitionId, Long> limits = new TreeMap<>(offsets);
+        Set<String> awaitedGroupIds = new HashSet<>(offsetsByGroupId.keySet());
+        if (awaitedGroupIds.isEmpty()) {
+            callback.accept(limits);
+        }
+        offsetsByGroupId.forEach((groupId, requested) -> requestRelease(groupId, requested, partial, reply -> {
+            requested
+                    .keySet()
+                    .forEach(partitionId ->
+                            limits.merge(partitionId, reply.offsets().getOrDefault(partitionId, -1L), Math::min));
+            awaitedGroupIds.remove(groupId);
+            if (awaitedGroupIds.isEmpty()) {
+                callback.accept(limits);
+            }
+        }));
+    }
+
+    private int findDestinationBroker(RetentionRequest request) {
+        MetadataImage image = controller.getImage();
+        return switch (request) {
+            case RetentionRequest.Release release ->
+                CallChannel.findLiveLeader(
+                        image, image.findOffsetsPartition(release.groupId().hashCode()));
+            case RetentionRequest.ListBounds listing -> {
+                int brokerId = listing.brokerId();
+                BrokerState broker = image.findBroker(brokerId);
+                yield broker != null && broker.live() ? brokerId : -1;
+            }
+        };
+    }
+
+    private void dispatchRequest(RetentionRequest request, Consumer<RetentionReply> callback) {
+        if (request instanceof RetentionRequest.Release release) {
+            releaseHandler.handleRequest(release, callback);
+        } else {
+            callback.accept(new RetentionReply(localBounds.apply(((RetentionRequest.ListBounds) request).bound())));
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package io.epochlog.replication.transaction;
+
+import io.epochlog.replication.AppendResult;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.transaction.TransactionReply.Status;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.storage.LogTransactions;
+import io.epochlog.storage.TransactionRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One leadership's part in transactions. It opens a transaction in the log only with the coordinator's consent, and writes a
+ * marker only for the transaction that the coordinator decided. Confined to the state thread.
+ *
+ * <p>A producer of protocol version 1 keeps its epoch across transactions, so a batch or a marker that arrives late would pass
+ * for part of the next one. The coordinator's transaction number prevents that for markers. It is not in the log: a leader
+ * that inherits an open transaction asks for it.
+ */
+final class Participant {
+    private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+    private static final long RECHECK_INTERVAL_MS = 60_000;
+
+    private final EventLoop loop;
+    private final TransactionChannel channel;
+    private final PartitionLeader leader;
+    private final LogTransactions transactions;
+    private final Metrics.Counter orphanCounter;
+    private final Map<Long, Admission> admissionsByProducerId = new HashMap<>();
+    private final Map<Long, Verification> verificationsByProducerId = new HashMap<>();
+
+    /** The coordinator's answer that a transaction is ongoing, which no marker has followed. */
+    private record Admission(int producerEpoch, long transactionNumber, long timeMs) {}
+
+    /** The batches of one producer ID that wait for the coordinator. Other producers do not wait. */
+    private static final class Verification {
+        private final List<TransactionalBatch> batches = new ArrayList<>();
+
+        /** The highest producer epoch that has got a marker meanwhile. */
+        private int endedEpoch = -1;
+    }
+
+    Participant(EventLoop loop, TransactionChannel channel, PartitionLeader leader, Metrics.Counter orphanCounter) {
+        this.loop = loop;
+        this.channel = channel;
+        this.leader = leader;
+        this.orphanCounter = orphanCounter;
+        transactions = leader.getLog().getTransactions();
+    }
+
+    boolean hasEnded() {
+        return leader.hasEnded();
+    }
+
+    void submitBatch(TransactionalBatch batch) {
+        ProducerIdentity producer = batch.getProducer();
+        Verification running = verificationsByProducerId.get(producer.producerId());
+        if (running != null) {
+            running.batches.add(batch);
+        } else if (isAdmitted(producer)) {
+            passToLeader(batch);
+        } else {
+            Verification verification = new Verification();
+            verification.batches.add(batch);
+            verificationsByProducerId.put(producer.producerId(), verification);
+            channel.sendRequest(
+                    new TransactionRequest.Verify(
+                            producer, leader.getPartitionId(), batch.transactionalId(), batch.addsPartition()),
+                    reply -> completeVerification(producer, verification, reply));
+        }
+    }
+
+    void endTransaction(TransactionRequest.End request, Consumer<TransactionReply> callback) {
+        if (!transactions.isComplete()) {
+            callback.accept(TransactionReply.RETRY);
+            return;
+        }
+        ProducerIdentity producer = request.producer();
+        TransactionRange open = transactions.findOpenTransaction(producer.producerId());
+        Admission admission = admissionsByProducerId.get(producer.producerId());
+        if (open == null
+                || (admission != null
+                        && admission.producerEpoch() == producer.epoch()
+                        && admission.transactionNumber() == request.transactionNumber())) {
+            // Without an open transaction the marker changes nothing, but its commit proves that this broker still
+            // leads.
+            appendMarker(producer, request.committed(), callback);
+        } else {
+            resolveTransaction(open, callback);
+        }
+    }
+
+    /** Ends {@code open} as its coordinator has decided. The answer is also {@code ENDED} if it turns out to be still ongoing. */
+    void resolveTransaction(TransactionRange open, Consumer<TransactionReply> callback) {
+        ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
+        channel.sendRequest(
+                new TransactionRequest.Resolve(
+                        producer,
+                        leader.getPartitionId(),
+                        mayHaveLostRecords(open)
+                                ? TransactionRequest.Reason.FORCED_ELECTION
+                                : TransactionRequest.Reason.REVIEW),
+                reply -> {
+                    if (leader.hasEnded() || !open.equals(transactions.findOpenTransaction(open.producerId()))) {
+                        callback.accept(TransactionReply.RETRY);
+                        return;
+                    }
+                    switch (reply.status()) {
+                        case ONGOING -> {
+                            admitProducer(producer, reply);
+                            callback.accept(TransactionReply.ENDED);
+                        }
+                        case COMMITTED, ABORTED -> appendMarker(producer, reply.status() == Status.COMMITTED, callback);
+                        case NO_TRANSACTION ->
+                            appendMarker(producer, false, result -> {
+                                // On a deposed leader, any transaction looks like this, but the marker cannot commit.
+                                if (result.status() == Status.ENDED) {
+                                    orphanCounter.increment();
+                                    LOG.warn(
+                                            "Aborted the transaction of producerId={} from offset={} of partition={}: its coordinator does not know it, as after a forced election",
+                                            open.producerId(),
+                                            open.firstOffset(),
+                                            leader.getPartitionId());
+                                }
+                                callback.accept(result);
+                            });
+                        default -> callback.accept(TransactionReply.RETRY);
+                    }
+                });
+    }
+
+    /** Finds the transactions for which no marker will come, because a forced election removed it or the coordinator's record. */
+    void reviewTransactions() {
+        admissionsByProducerId
+                .values()
+                .removeIf(admission -> loop.getMonotonicMs() - admission.timeMs() >= RECHECK_INTERVAL_MS);
+        if (leader.isEpochCommitted() && transactions.isComplete()) {
+            for (TransactionRange open : transactions.listOpenTransactions()) {
+                if (!admissionsByProducerId.containsKey(open.producerId())) {
+                    resolveTransaction(open, _ -> {});
+                }
+            }
+        }
+    }
+
+    private void completeVerification(ProducerIdentity producer, Verification verification, TransactionReply reply) {
+        verificationsByProducerId.remove(producer.producerId());
+        if (reply.status() == Status.ONGOING
+                && verification.endedEpoch < producer.epoch()
+                && !leader.hasEnded()
+                && transactions.isComplete()) {
+            TransactionRange open = transactions.findOpenTransaction(producer.producerId());
+            if (open == null) {
+                admitProducer(producer, reply);
+            } else {
+                resolveTransaction(open, _ -> {});
+            }
+        }
+        AppendResult.Status refusal = switch (reply.status()) {
+            case FENCED -> AppendResult.Status.STALE_PRODUCER_EPOCH;
+            case NO_TRANSACTION -> AppendResult.Status.NO_TRANSACTION;
+            case UNKNOWN_PRODUCER -> AppendResult.Status.UNKNOWN_PRODUCER;
+            default -> null;
+        };
+        for (int index = 0; index < verification.batches.size(); index++) {
+            TransactionalBatch batch = verification.batches.get(index);
+            // A batch that arrived after the question can belong to a transaction that began after the answer.
+            if (!batch.getProducer().equals(producer) || (index > 0 && reply.status() == Status.NO_TRANSACTION)) {
+                submitBatch(batch);
+            } else if (refusal != null) {
+                batch.callback().handleResult(refusal, -1, false);
+            } else {
+                passToLeader(batch);
+            }
+        }
+    }
+
+    /** A batch that is not admitted gets the leader's retriable error, since the leader must note each arrival. */
+    private void passToLeader(TransactionalBatch batch) {
+        ProducerIdentity producer = batch.getProducer();
+        leader.appendIfAdmitted(batch.bytes(), batch.connectionId(), () -> isAdmitted(producer), batch.callback());
+    }
+
+    private boolean isAdmitted(ProducerIdentity producer) {
+        if (!transactions.isComplete()) {
+            return false;
+        }
+        TransactionRange open = transactions.findOpenTransaction(producer.producerId());
+        if (open != null) {
+            return open.producerEpoch() == producer.epoch() && !mayHaveLostRecords(open);
+        }
+        Admission admission = admissionsByProducerId.get(producer.producerId());
+        return admission != null && admission.producerEpoch() == producer.epoch();
+    }
+
+    private void admitProducer(ProducerIdentity producer, TransactionReply reply) {
+        admissionsByProducerId.put(
+                producer.producerId(),
+                new Admission(producer.epoch(), reply.transactionNumber(), loop.getMonotonicMs()));
+    }
+
+    /** Returns whether the transaction was open at a forced election. */
+    private boolean mayHaveLostRecords(TransactionRange open) {
+        return open.firstOffset() < leader.getGaps().getMinRecordOffset();
+    }
+
+    private void appendMarker(ProducerIdentity producer, boolean committed, Consumer<TransactionReply> callback) {
+        admissionsByProducerId.remove(producer.producerId());
+        Verification running = verificationsByProducerId.get(producer.producerId());
+        if (running != null) {
+            running.endedEpoch = Math.max(running.endedEpoch, producer.epoch());
+        }
+        leader.appendMarker(
+                producer.producerId(),
+                producer.epoch(),
+                committed,
+                (status, _, _) -> callback.accept(
+                        status == AppendResult.Status.COMMITTED ? TransactionReply.ENDED : TransactionReply.RETRY));
+    }
+}

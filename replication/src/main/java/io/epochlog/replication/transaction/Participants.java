@@ -1,0 +1,101 @@
+package io.epochlog.replication.transaction;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.AppendResult;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.storage.LogTransactions;
+import io.epochlog.storage.TransactionRange;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The partition side of transactions on one broker: a {@link Participant} for each leadership that needs one. State thread only. */
+public final class Participants {
+    private static final long REVIEW_INTERVAL_MS = 2_000;
+
+    private final EventLoop loop;
+    private final ControllerChannel controller;
+    private final Function<PartitionId, @Nullable PartitionLeader> leaderFinder;
+    private final TransactionChannel channel;
+    private final Metrics.Counter orphanCounter;
+    private final Map<PartitionId, Participant> participants = new LinkedHashMap<>();
+
+    public Participants(
+            NodeRuntime runtime,
+            ControllerChannel controller,
+            Function<PartitionId, @Nullable PartitionLeader> leaderFinder) {
+        this.controller = controller;
+        this.leaderFinder = leaderFinder;
+        loop = runtime.loop();
+        channel = new TransactionChannel(runtime, controller, this::handleRequest);
+        orphanCounter = runtime.metrics()
+                .createCounter(
+                        "transaction_orphans_total",
+                        "Open transactions that were aborted because their coordinator did not know them.");
+        loop.repeatEveryMs(REVIEW_INTERVAL_MS, () -> {
+            participants.values().removeIf(Participant::hasEnded);
+            participants.values().forEach(Participant::reviewTransactions);
+        });
+    }
+
+    public TransactionChannel getChannel() {
+        return channel;
+    }
+
+    /** Has the transactions that a new leader inherits reviewed. */
+    public void handleLeadership(PartitionLeader leader) {
+        LogTransactions transactions = leader.getLog().getTransactions();
+        if (!transactions.isComplete() || !transactions.listOpenTransactions().isEmpty()) {
+            getOrCreateParticipant(leader);
+        }
+    }
+
+    /** Appends {@code batch} once its coordinator has confirmed that the partition is part of an ongoing transaction. */
+    public void submitBatch(PartitionLeader leader, TransactionalBatch batch) {
+        if (controller.getImage().getFeatureVersion() < FeatureVersion.V2) {
+            batch.callback().handleResult(AppendResult.Status.UNKNOWN_PRODUCER, -1, false);
+        } else {
+            getOrCreateParticipant(leader).submitBatch(batch);
+        }
+    }
+
+    /** An operator's abort. It goes through the coordinator, so it covers all partitions and never overrides a decision. */
+    public void abortTransaction(PartitionLeader leader, TransactionRange open, Consumer<TransactionReply> callback) {
+        ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
+        channel.sendRequest(
+                new TransactionRequest.Resolve(
+                        producer, leader.getPartitionId(), TransactionRequest.Reason.OPERATOR_ABORT),
+                reply -> {
+                    if (reply.status() == TransactionReply.Status.NO_TRANSACTION && !leader.hasEnded()) {
+                        getOrCreateParticipant(leader).resolveTransaction(open, callback);
+                    } else {
+                        callback.accept(reply);
+                    }
+                });
+    }
+
+    private void handleRequest(TransactionRequest request, Consumer<TransactionReply> callback) {
+        PartitionLeader leader = leaderFinder.apply(request.partitionId());
+        if (leader != null && leader.isServing() && request instanceof TransactionRequest.End end) {
+            getOrCreateParticipant(leader).endTransaction(end, callback);
+        } else {
+            callback.accept(TransactionReply.RETRY);
+        }
+    }
+
+    private Participant getOrCreateParticipant(PartitionLeader leader) {
+        Participant participant = participants.get(leader.getPartitionId());
+        if (participant == null || participant.hasEnded()) {
+            participant = new Participant(loop, channel, leader, orphanCounter);
+            participants.put(leader.getPartitionId(), participant);
+        }
+        return participant;
+    }
+}

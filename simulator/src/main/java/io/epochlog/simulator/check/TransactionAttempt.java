@@ -1,0 +1,93 @@
+package io.epochlog.simulator.check;
+
+import io.epochlog.simulator.PromiseViolation;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction of a simulated producer. Every observation of it, by any client, must imply the same outcome. */
+public final class TransactionAttempt {
+    private final int id;
+    private final Map<Integer, NavigableMap<Integer, Long>> offsetsByPartitionAndBatch = new TreeMap<>();
+    private @Nullable TransactionAttempt repetition;
+    private @Nullable String commitEvidence;
+    private @Nullable String abortEvidence;
+    private boolean commitSent;
+    private boolean groupOffsetAcknowledged;
+
+    TransactionAttempt(int id) {
+        this.id = id;
+    }
+
+    /** The ID is also the offset that the transaction commits for its group. */
+    public int getId() {
+        return id;
+    }
+
+    public void recordCommitRequest() {
+        commitSent = true;
+    }
+
+    public void recordGroupOffset() {
+        groupOffsetAcknowledged = true;
+    }
+
+    /** Notes that {@code next} sends the same bytes again. All batches of this attempt must be acknowledged. */
+    public void recordRepetition(TransactionAttempt next) {
+        repetition = next;
+    }
+
+    /** Notes that a later instance of the transactional ID has been initialized. */
+    public void recordFencing() {
+        if (!commitSent) {
+            recordOutcome(false, "its producer was fenced before it requested the commit");
+        }
+    }
+
+    /** Notes the result of an OffsetFetch that required stable offsets, and was sent after this transaction had ended. */
+    public void recordStableGroupOffset(long offset) {
+        if (offset == id || (groupOffsetAcknowledged && offset < id)) {
+            recordOutcome(offset == id, "its group has the stable offset=" + offset);
+        }
+    }
+
+    public void recordOutcome(boolean committed, String evidence) {
+        if (committed) {
+            commitEvidence = evidence;
+        } else {
+            abortEvidence = evidence;
+        }
+        if (commitEvidence != null && (!commitSent || abortEvidence != null)) {
+            throw createViolation(commitEvidence + ", but " + (commitSent ? abortEvidence : "no commit was requested"));
+        }
+    }
+
+    /** Notes where an acknowledgement or a delivery puts a batch. Each batch has one offset, and they are in sending order. */
+    public void recordBatchOffset(int partitionIndex, int batchIndex, long offset) {
+        NavigableMap<Integer, Long> offsets = getOffsets(partitionIndex);
+        offsets.forEach((otherIndex, otherOffset) -> {
+            if (Integer.compare(otherIndex, batchIndex) != Long.compare(otherOffset, offset)) {
+                throw createViolation("batchIndex=" + batchIndex + " at offset=" + offset + " of partition="
+                        + partitionIndex + " is a duplicate or out of order; offsetsByBatchIndex=" + offsets);
+            }
+        });
+        offsets.put(batchIndex, offset);
+    }
+
+    /** Returns which of this attempt and its repetitions wrote the batch at {@code offset}. */
+    TransactionAttempt findWriter(int partitionIndex, long offset) {
+        NavigableMap<Integer, Long> offsets = getOffsets(partitionIndex);
+        return repetition != null && offset > offsets.lastEntry().getValue()
+                ? repetition.findWriter(partitionIndex, offset)
+                : this;
+    }
+
+    public PromiseViolation createViolation(String detail) {
+        return new PromiseViolation("transaction", null, "attemptId=" + id + ": " + detail);
+    }
+
+    private NavigableMap<Integer, Long> getOffsets(int partitionIndex) {
+        return offsetsByPartitionAndBatch.computeIfAbsent(partitionIndex, _ -> new TreeMap<>());
+    }
+}

@@ -1,0 +1,161 @@
+package io.epochlog.simulator.client;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.check.CommittedLog;
+import io.epochlog.simulator.check.TransactionChecker;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code read_committed} consumer of one partition with small fetches. During faults it often seeks backward. */
+public final class ReadCommittedActor extends ClientActor {
+    private final PartitionId partitionId;
+    private final CommittedLog committed;
+    private final TransactionChecker checker;
+    private long position;
+    private long lastProgressMs;
+
+    public ReadCommittedActor(
+            SimulatedCluster cluster,
+            Topic topic,
+            PartitionId partitionId,
+            CommittedLog committed,
+            TransactionChecker checker) {
+        super(cluster, topic);
+        this.partitionId = partitionId;
+        this.committed = committed;
+        this.checker = checker;
+        fetchRecords();
+    }
+
+    /** Requires that the last stable offset reaches the log end. */
+    @Override
+    public boolean isDone() {
+        return position >= committed.getEndOffset()
+                || (committed.getForcedEpoch() >= 0
+                        && !committed.hasRecordsBetween(position, committed.getEndOffset()));
+    }
+
+    @Override
+    public long getLastProgressMs() {
+        return lastProgressMs;
+    }
+
+    @Override
+    public boolean dependsOnCoordinator() {
+        return true;
+    }
+
+    @Override
+    public String toString() {
+        return "read_committed consumer of partition=" + partitionId + " at position=" + position + " of "
+                + committed.getEndOffset();
+    }
+
+    public static FetchRequestData createFetch(PartitionId partitionId, long offset, int maxBytes) {
+        return new FetchRequestData()
+                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                .setMaxWaitMs(400)
+                .setMinBytes(1)
+                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                        .setTopicId(new Uuid(
+                                partitionId.topicId().getMostSignificantBits(),
+                                partitionId.topicId().getLeastSignificantBits()))
+                        .setPartitions(List.of(new FetchRequestData.FetchPartition()
+                                .setPartition(partitionId.index())
+                                .setFetchOffset(offset)
+                                .setPartitionMaxBytes(maxBytes)))));
+    }
+
+    /** Like stock clients, drops a listed producer's batches from the first offset up to its next abort marker. */
+    public static void visitRecordBatches(
+            FetchResponseData.PartitionData partition, BiConsumer<RecordBatch, Boolean> deliveryVisitor) {
+        List<FetchResponseData.AbortedTransaction> remainingAborts =
+                new ArrayList<>(Objects.requireNonNullElse(partition.abortedTransactions(), List.of()));
+        Set<Long> abortingProducerIds = new HashSet<>();
+        for (RecordBatch batch : FetchResponse.recordsOrFail(partition).batches()) {
+            if (batch.nextOffset() > partition.lastStableOffset()) {
+                throw new PromiseViolation(
+                        "transaction",
+                        null,
+                        "a fetch returned offset=" + batch.lastOffset() + " with lastStableOffset="
+                                + partition.lastStableOffset());
+            }
+            remainingAborts.stream()
+                    .filter(abort -> abort.firstOffset() <= batch.lastOffset())
+                    .forEach(abort -> abortingProducerIds.add(abort.producerId()));
+            remainingAborts.removeIf(abort -> abort.firstOffset() <= batch.lastOffset());
+            if (batch.isControlBatch()) {
+                if (ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
+                    abortingProducerIds.remove(batch.producerId());
+                }
+            } else {
+                deliveryVisitor.accept(batch, !abortingProducerIds.contains(batch.producerId()));
+            }
+        }
+    }
+
+    private void fetchRecords() {
+        SimulatedClient.KnownLeader leader = client.findLeader(partitionId.index());
+        if (leader == null) {
+            retryAfterBackoff(this::fetchRecords);
+            return;
+        }
+        RandomGenerator random = simulation.getRandom();
+        if (faultsActive && random.nextInt(15) == 0) {
+            position = random.nextLong(position + 1);
+        }
+        FetchRequestData request = createFetch(partitionId, position, 1 << random.nextInt(6, 14));
+        client.sendRequest(leader.brokerId(), request, 17, new FetchAttempt());
+    }
+
+    private final class FetchAttempt implements ResponseHandler<FetchResponseData> {
+
+        @Override
+        public void inspectResponse(SimulatedBroker broker, FetchResponseData response) {
+            FetchResponseData.PartitionData partition = getPartition(response);
+            PartitionState state = broker.node().getController().getImage().findPartition(partitionId);
+            int forcedEpoch = Math.max(committed.getForcedEpoch(), state == null ? -1 : state.lastForcedEpoch());
+            visitRecordBatches(
+                    partition,
+                    (batch, delivered) -> checker.recordRead(partitionId.index(), batch, delivered, forcedEpoch));
+        }
+
+        @Override
+        public void handleResponse(@Nullable FetchResponseData response) {
+            FetchResponseData.PartitionData partition = response == null ? null : getPartition(response);
+            if (partition == null || partition.errorCode() != 0) {
+                if (partition != null && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+                    position = partition.logStartOffset();
+                }
+                client.refreshMetadata();
+            } else {
+                FetchResponse.recordsOrFail(partition).batches().forEach(batch -> position = batch.nextOffset());
+                lastProgressMs = simulation.getNowMs();
+            }
+            retryAfterBackoff(ReadCommittedActor.this::fetchRecords);
+        }
+
+        private static FetchResponseData.PartitionData getPartition(FetchResponseData response) {
+            return response.responses().getFirst().partitions().getFirst();
+        }
+    }
+}

@@ -1,0 +1,211 @@
+package io.epochlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.client.ConsumerActor;
+import io.epochlog.simulator.client.KeyedRecords;
+import io.epochlog.simulator.client.PositionValidation;
+import io.epochlog.testkit.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a cluster compacts, and what replicas that missed it hold afterwards. A record is {@code key=value}, and a tombstone {@code key}. */
+final class CompactionScenarioTest {
+    private static final int A = Scenario.A;
+    private static final int B = Scenario.B;
+    private static final int C = Scenario.C;
+    private static final Map<String, String> WITHOUT_DELAYS =
+            Map.of("max.compaction.lag.ms", "1", "delete.retention.ms", "0");
+
+    private ClusterScenario scenario;
+    private int nextSequence;
+    private int nextRecordId;
+
+    @Test
+    void refusesRecordWithoutKeyExceptInRetry() {
+        startCluster(Map.of("cleanup.policy", "delete"));
+        MemoryRecords keyless = KafkaTestClient.createBatch(2, 0, 1);
+        assertThat(scenario.connectClient(A).produceBatch(0, keyless)).isEqualTo("offset=0");
+        scenario.callController(
+                A,
+                new ControllerRequest.AlterTopicSettings(
+                        Scenario.TOPIC_ID, Map.of("cleanup.policy", "delete, compact"), List.of(), false));
+        assertThat(scenario.connectClient(A).produceBatch(0, keyless)).isEqualTo("offset=0");
+        assertThat(scenario.connectClient(A).produceBatch(0, KafkaTestClient.createBatch(2, 1, 1)))
+                .isEqualTo("INVALID_RECORD");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"compact,0", "'compact,delete',1"})
+    void retentionNeedsDeletePolicy(String policy, long expectedLogStartOffset) {
+        startCluster(Map.of("cleanup.policy", policy, "retention.ms", "1"));
+        commitRecords(A, "a=1");
+        scenario.runForMs(3_000);
+        assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(expectedLogStartOffset);
+    }
+
+    @Test
+    void waitsForDirtyRatio() {
+        startCluster(Map.of());
+        commitRecords(A, "a=1", "b=1", "c=1");
+        scenario.runForMs(65_000);
+        commitRecords(A, "a=2");
+        scenario.runForMs(65_000);
+        assertThat(readRecords(A)).containsExactly("a=1", "b=1", "c=1", "a=2");
+        commitRecords(A, "d=1", "e=1", "f=1");
+        awaitRecords("b=1", "c=1", "a=2", "d=1", "e=1", "f=1");
+    }
+
+    @Test
+    void waitsForMinimumLag() {
+        startCluster(Map.of("min.compaction.lag.ms", "6000", "max.compaction.lag.ms", "6000"));
+        commitRecords(A, "a=1", "a=2");
+        scenario.runForMs(5_900);
+        assertThat(readRecords(A)).containsExactly("a=1", "a=2");
+        awaitRecords("a=2");
+    }
+
+    /** T21. */
+    @Test
+    void tombstoneOutlivesLastCopyOfItsRecordAcrossLeaderChange() {
+        startCluster(Map.of("max.compaction.lag.ms", "1", "delete.retention.ms", "15000"));
+        commitRecords(A, "a=1");
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_000);
+        commitRecords(A, "a", "b=1");
+        scenario.runForMs(20_000);
+        scenario.recoverBrokers(C);
+        scenario.runForMs(12_000);
+        assertThat(List.of(A, B, C)).extracting(this::readRecords).containsOnly(List.of("a", "b=1"));
+        scenario.getNode(A).kill();
+        scenario.recoverBrokers(A);
+        awaitRecords("b=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldDiskDoesNotRestoreDeletedKey(boolean losesManifest) {
+        startCluster(WITHOUT_DELAYS);
+        commitRecords(A, "a=1");
+        // Recycles the first WAL file, so that only a segment holds the key.
+        commitRecords(A, Collections.nCopies(30, "b=1").toArray(String[]::new));
+        awaitRecords("a=1", "b=1");
+        SimulatedDisk disk = scenario.getNode(C).getDisk();
+        SimulatedDisk.Snapshot snapshot = disk.captureSnapshot();
+        commitRecords(A, "a", "b=1");
+        awaitRecords("b=1");
+        scenario.getNode(C).losePower();
+        disk.restoreSnapshot(snapshot);
+        if (losesManifest) {
+            disk.listFiles("manifest.").forEach(disk::deleteTree);
+        }
+        scenario.recoverBrokers(C);
+        awaitRecords("b=1");
+        assertThat(scenario.cluster.getCount("compaction_rebuilds_total")).isEqualTo(losesManifest ? 0 : 1);
+    }
+
+    /** With {@code rebuildsFollower}, the election cuts a filler in B's tail cache. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followersRegainRecordsWhoseSuccessorsForcedElectionLost(boolean rebuildsFollower) {
+        startCluster(WITHOUT_DELAYS);
+        commitRecords(A, "b=1", "a=1");
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_000);
+        commitRecords(A, Collections.nCopies(8, "a=2").toArray(String[]::new));
+        scenario.runForMs(4_000);
+        if (rebuildsFollower) {
+            scenario.getNode(B).losePower();
+            scenario.getNode(B).getDisk().wipe();
+            scenario.startBrokers(B);
+            scenario.waitUntil(() -> scenario.getLog(B).getDurablePosition().offset() == 10);
+        }
+        assertThat(readRecords(B)).containsExactly("b=1", "a=2");
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
+        nextSequence = 2;
+        commitRecords(C, "b=2");
+        awaitRecords("a=1", "b=2");
+        assertThat(scenario.connectClient(C).fetchRecords(0, -1)).isEqualTo("offsets=[1]");
+    }
+
+    /** The consumer never receives offset 1, but its log agrees with the forced leader's up to offset 2. */
+    @Test
+    void consumerDivergesAfterCompactedRecord() {
+        startCluster(WITHOUT_DELAYS);
+        // It exceeds the consumer's fetch size, so the next fetch starts at the filler and omits it.
+        String largeRecord = "b=" + "1".repeat(20_000);
+        commitRecords(A, largeRecord, "a=1");
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_000);
+        commitRecords(A, Collections.nCopies(8, "a=2").toArray(String[]::new));
+        scenario.runForMs(4_000);
+        assertThat(readRecords(A)).containsExactly(largeRecord, "a=2");
+        ConsumerActor consumer = new ConsumerActor(
+                scenario.cluster,
+                Objects.requireNonNull(scenario.getImage().findTopic(Scenario.TOPIC_ID)),
+                Scenario.PARTITION_ID,
+                scenario.checker.getCommittedLog(Scenario.PARTITION_ID),
+                PositionValidation.IN_FETCH);
+        scenario.waitUntil(consumer::isDone);
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
+        scenario.runForMs(4_000);
+        assertThat(consumer.getDivergenceCount()).isEqualTo(1);
+    }
+
+    private void startCluster(Map<String, String> overrides) {
+        Map<String, String> settings = new TreeMap<>(overrides);
+        settings.putIfAbsent("cleanup.policy", "compact");
+        scenario = new ClusterScenario(3, List.of(List.of(A, B, C)), NodeSettings.FIXED_LEADERS, settings);
+    }
+
+    private void commitRecords(int leaderId, String... records) {
+        KafkaTestClient client = scenario.connectClient(leaderId);
+        for (String record : records) {
+            String[] fields = record.split("=", 2);
+            // The checkers need a record ID in the first eight bytes.
+            byte[] value = Utils.utf8("%08d".formatted(nextRecordId++) + (fields.length == 1 ? "" : fields[1]));
+            SimpleRecord content = KeyedRecords.createRecord(0, Utils.utf8(fields[0]), value, fields.length == 1);
+            assertThat(client.produceBatch(
+                            0,
+                            MemoryRecords.withIdempotentRecords(
+                                    Compression.NONE, 1, (short) 0, nextSequence++, content)))
+                    .startsWith("offset=");
+        }
+    }
+
+    /** Waits for less than any test's {@code delete.retention.ms}. */
+    private void awaitRecords(String... expected) {
+        scenario.runForMs(8_000);
+        assertThat(List.of(A, B, C)).extracting(this::readRecords).containsOnly(List.of(expected));
+        assertThat(scenario.checker.verifyWholeLogs()).isTrue();
+    }
+
+    private List<String> readRecords(int brokerId) {
+        List<String> records = new ArrayList<>();
+        for (RecordBatch batch : scenario.readBatches(brokerId)) {
+            for (Record record : batch) {
+                records.add(Utils.utf8(record.key())
+                        + (record.hasValue() ? "=" + Utils.utf8(record.value()).substring(Long.BYTES) : ""));
+            }
+        }
+        return records;
+    }
+}

@@ -1,0 +1,144 @@
+package io.epochlog.storage.compaction;
+
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.FillerBatches;
+import io.epochlog.storage.GapBatches;
+import io.epochlog.storage.RecordCursor;
+import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.TransactionRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what one pass keeps. It first indexes the batches above the cleaned offset, as many as its memory allows, and then
+ * filters any batch below their end. Confined to the producer worker.
+ */
+final class BatchFilter implements AutoCloseable {
+    /** A producer takes five times the memory of a key, and that in the heap. */
+    private static final int KEYS_PER_PRODUCER = 64;
+
+    private static final int MIN_PRODUCER_COUNT = 4;
+
+    private final KeyHasher key = new KeyHasher();
+    private final RecordCursor cursor =
+            new RecordCursor(new byte[RecordCursor.BUFFER_BYTES], BufferSupplier.create(), Integer.MAX_VALUE);
+    private final LatestBatches latestBatches = new LatestBatches();
+    private final int maxKeyCount;
+    private final int maxProducerCount;
+    private final long horizon;
+    private @Nullable KeyOffsetMap latestOffsets;
+
+    BatchFilter(CompactionState state, int keyLimit) {
+        maxKeyCount = (int) Math.min(keyLimit, state.point() - state.cleanedOffset());
+        maxProducerCount = Math.max(MIN_PRODUCER_COUNT, keyLimit / KEYS_PER_PRODUCER);
+        horizon = state.horizon();
+    }
+
+    LatestBatches getLatestBatches() {
+        return latestBatches;
+    }
+
+    /** Returns false if {@code batch} does not fit. The first one always does. */
+    boolean indexBatch(ByteBuffer batch, List<TransactionRange> aborts) throws RecordFormatException {
+        int recordCount = BatchHeader.getRecordCount(batch, 0);
+        if (latestOffsets == null) {
+            latestOffsets = new KeyOffsetMap(Math.max(maxKeyCount, recordCount));
+        }
+        if (recordCount > latestOffsets.getFreeCount() || latestBatches.getProducerCount() >= maxProducerCount) {
+            return false;
+        }
+        if (TransactionBatches.isMarker(batch, 0)) {
+            return true;
+        }
+        long baseOffset = BatchHeader.getBaseOffset(batch, 0);
+        if (BatchHeader.getProducerId(batch, 0) != BatchHeader.NO_PRODUCER_ID) {
+            latestBatches.addBatch(BatchHeader.getProducerId(batch, 0), baseOffset);
+        }
+        if (!isAborted(batch, aborts)) {
+            cursor.openBatch(batch);
+            try (cursor) {
+                for (int index = 0; index < recordCount; index++) {
+                    cursor.beginRecord();
+                    if (key.readKey(cursor)) {
+                        latestOffsets.putOffset(key, baseOffset + cursor.getOffsetDelta());
+                    }
+                    cursor.skipContent();
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Returns what replaces {@code batch}, with the same offsets: the batch itself, a part of it, or a filler. */
+    ByteBuffer filterBatch(ByteBuffer batch, List<TransactionRange> aborts) throws IOException {
+        long baseOffset = BatchHeader.getBaseOffset(batch, 0);
+        if (GapBatches.isGapBatch(batch, 0)) {
+            return batch;
+        }
+        if (TransactionBatches.isMarker(batch, 0)) {
+            return isExpired(baseOffset) ? createFiller(batch) : batch;
+        }
+        BitSet keptIndexes = isAborted(batch, aborts) ? new BitSet() : selectRecords(batch);
+        if (keptIndexes.isEmpty() && !latestBatches.containsBatch(BatchHeader.getProducerId(batch, 0), baseOffset)) {
+            return createFiller(batch);
+        }
+        return keptIndexes.cardinality() == BatchHeader.getRecordCount(batch, 0)
+                        && !TransactionBatches.isTransactional(batch, 0)
+                ? batch
+                : PartialBatches.copyRecords(batch, keptIndexes, cursor);
+    }
+
+    @Override
+    public void close() {
+        if (latestOffsets != null) {
+            latestOffsets.close();
+            latestOffsets = null;
+        }
+    }
+
+    /** Keeps records without a key, which date from before the topic was compacted. */
+    private BitSet selectRecords(ByteBuffer batch) throws RecordFormatException {
+        BitSet keptIndexes = new BitSet();
+        cursor.openBatch(batch);
+        try (cursor) {
+            for (int index = 0; index < BatchHeader.getRecordCount(batch, 0); index++) {
+                cursor.beginRecord();
+                boolean hasKey = key.readKey(cursor);
+                long offset = BatchHeader.getBaseOffset(batch, 0) + cursor.getOffsetDelta();
+                boolean hasValue = cursor.skipNullableField();
+                keptIndexes.set(index, !hasKey || (!isSuperseded(offset) && (hasValue || !isExpired(offset))));
+                cursor.skipContent();
+            }
+        }
+        return keptIndexes;
+    }
+
+    private boolean isSuperseded(long offset) {
+        return latestOffsets != null && latestOffsets.getOffset(key) > offset;
+    }
+
+    /** T20: the last record below the horizon can be the last of the log. Some clients reach the log end only through a record. */
+    private boolean isExpired(long offset) {
+        return offset < horizon - 1;
+    }
+
+    private static boolean isAborted(ByteBuffer batch, List<TransactionRange> aborts) {
+        return TransactionBatches.isTransactional(batch, 0)
+                && aborts.stream()
+                        .anyMatch(range -> range.producerId() == BatchHeader.getProducerId(batch, 0)
+                                && range.containsOffset(BatchHeader.getBaseOffset(batch, 0)));
+    }
+
+    private static ByteBuffer createFiller(ByteBuffer batch) {
+        return FillerBatches.createFiller(
+                BatchHeader.getBaseOffset(batch, 0),
+                BatchHeader.getEndOffset(batch, 0),
+                BatchHeader.getLeaderEpoch(batch, 0));
+    }
+}

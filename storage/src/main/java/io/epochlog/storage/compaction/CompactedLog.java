@@ -1,0 +1,157 @@
+package io.epochlog.storage.compaction;
+
+import io.epochlog.storage.BatchChecksum;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.GapBatches;
+import io.epochlog.storage.LogCompaction;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
+import io.epochlog.storage.RecordCursor;
+import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link LogCompaction} of {@code partitionLog}, whose content is {@code log}. Confined to the state thread. */
+public record CompactedLog(StoreContext context, StoreJournal journal, LogState log, PartitionLog partitionLog)
+        implements LogCompaction {
+    @Override
+    public CompactionState getState() {
+        return log.getCompaction();
+    }
+
+    @Override
+    public void setState(CompactionState state) {
+        journal.setCompaction(log, state);
+    }
+
+    @Override
+    public void setListener(@Nullable Runnable listener) {
+        log.setCompactionListener(listener);
+    }
+
+    @Override
+    public long estimateBytes(long startOffset, long endOffset) {
+        return log.estimateBytesBelow(endOffset) - log.estimateBytesBelow(startOffset);
+    }
+
+    @Override
+    public void copyPrefix(int baseEpoch, long endOffset) {
+        journal.getRepairs().copyPrefix(log, baseEpoch, endOffset);
+    }
+
+    @Override
+    public void readRecords(long offset, long endOffset, int maxBytes, Consumer<ReadResult> callback) {
+        if (offset >= getState().point()) {
+            partitionLog.read(offset, endOffset, maxBytes, ReadPriority.CONSUMER, callback);
+        } else {
+            searchRecords(offset, endOffset, maxBytes, null, callback);
+        }
+    }
+
+    @Override
+    public void readChecksums(long offset, long endOffset, int maxBytes, Consumer<List<BatchChecksum>> callback) {
+        Runnable onFailure = () -> callback.accept(List.of());
+        partitionLog.read(
+                offset,
+                partitionLog.getHighWatermark(),
+                maxBytes,
+                ReadPriority.CONSUMER,
+                result -> context.readInBackground(
+                        log.getPartitionId(),
+                        ReadPriority.CONSUMER,
+                        _ -> computeChecksums(result.getBatchesOrEmpty(), offset, endOffset),
+                        callback,
+                        _ -> onFailure.run(),
+                        onFailure));
+    }
+
+    private static List<BatchChecksum> computeChecksums(ByteBuffer batches, long offset, long endOffset)
+            throws DamagedDataException {
+        List<BatchChecksum> checksums = new ArrayList<>();
+        try {
+            for (int position = batches.position();
+                    position < batches.limit();
+                    position += BatchHeader.getBatchSize(batches, position)) {
+                checksums.add(BatchChecksum.computeFor(
+                        batches.slice(position, BatchHeader.getBatchSize(batches, position)), offset, endOffset));
+            }
+        } catch (RecordFormatException e) {
+            throw createDecodingError(offset, e);
+        }
+        return checksums;
+    }
+
+    private static DamagedDataException createDecodingError(long offset, RecordFormatException cause) {
+        return new DamagedDataException(
+                "a batch from offset=" + offset + " on cannot be decoded: " + cause.getMessage());
+    }
+
+    /** {@code skipped} is the last result without records, which moves the consumer to the end if no record follows. */
+    private void searchRecords(
+            long offset, long endOffset, int maxBytes, @Nullable ReadResult skipped, Consumer<ReadResult> callback) {
+        long generation = log.getGeneration();
+        partitionLog.read(offset, endOffset, maxBytes, ReadPriority.CONSUMER, result -> {
+            if (!(result instanceof ReadResult.Batches read)) {
+                callback.accept(result);
+                return;
+            }
+            ByteBuffer batches = read.batches();
+            Runnable onFailure = () -> callback.accept(ReadResult.Failure.TRANSIENT);
+            context.readInBackground(
+                    log.getPartitionId(),
+                    ReadPriority.CONSUMER,
+                    _ -> findBatchWithRecord(batches, offset),
+                    position -> {
+                        long nextOffset = BatchHeader.findEndOffset(batches);
+                        // A client never receives a gap batch, or what follows it in the same read.
+                        ReadResult fallback =
+                                skipped != null && GapBatches.isGapBatch(batches, batches.position()) ? skipped : read;
+                        if (generation != log.getGeneration() || offset < log.getLogStartOffset()) {
+                            onFailure.run();
+                        } else if (position < batches.limit()) {
+                            batches.position(position);
+                            callback.accept(read);
+                        } else if (nextOffset < endOffset) {
+                            searchRecords(nextOffset, endOffset, maxBytes, fallback, callback);
+                        } else {
+                            callback.accept(fallback);
+                        }
+                    },
+                    _ -> onFailure.run(),
+                    onFailure);
+        });
+    }
+
+    /** Returns the position of the first batch with a record from {@code offset} on, or the limit. It may decompress one batch. */
+    private static int findBatchWithRecord(ByteBuffer batches, long offset) throws DamagedDataException {
+        int position = batches.position();
+        while (position < batches.limit()
+                && !hasRecordFrom(batches.slice(position, BatchHeader.getBatchSize(batches, position)), offset)) {
+            position += BatchHeader.getBatchSize(batches, position);
+        }
+        return position;
+    }
+
+    private static boolean hasRecordFrom(ByteBuffer batch, long offset) throws DamagedDataException {
+        long minOffsetDelta = offset - BatchHeader.getBaseOffset(batch, 0);
+        int recordCount = BatchHeader.getRecordCount(batch, 0);
+        if (recordCount == 0 || recordCount > minOffsetDelta) {
+            return recordCount > 0;
+        }
+        try (RecordCursor cursor = new RecordCursor(batch)) {
+            cursor.skipRecords(recordCount);
+            return cursor.getOffsetDelta() >= minOffsetDelta;
+        } catch (RecordFormatException e) {
+            throw createDecodingError(offset, e);
+        }
+    }
+}

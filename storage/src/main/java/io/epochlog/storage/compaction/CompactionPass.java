@@ -1,0 +1,276 @@
+package io.epochlog.storage.compaction;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.BatchCopy;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.LogTransactions;
+import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.maintenance.LogReplacement;
+import io.epochlog.storage.producer.ProducerFiles;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.segment.StoredLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One pass over a log. It indexes the keys from the cleaned offset towards the point, rewrites the segments in which something
+ * changes, and then raises the cleaned offset. Every record that it removes is superseded, aborted or an expired tombstone
+ * regardless of the other segments, so the pass can end after any of them. Confined to the state thread.
+ */
+final class CompactionPass {
+    /** Segments below this part of the full size are merged, even if none of their records changes. */
+    private static final int SMALL_SEGMENT_DIVISOR = 64;
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final LogState log;
+    private final Listener listener;
+    private final CompactionState state;
+    private final PassExecutor executor;
+    private final BatchFilter filter;
+
+    /** The outputs that no checkpoint has taken, by ascending offset. */
+    private final List<SegmentOutput> outputs = new ArrayList<>();
+
+    private long endOffset;
+
+    /** The methods run in this order, each once. */
+    interface Listener {
+        /** The pass has freed its memory, and at most waits for a checkpoint. */
+        void handleWorkEnd();
+
+        void handlePassEnd(boolean completed);
+    }
+
+    /** The result of a step that stops early if it finds what it looks for. */
+    private record ScanResult(long endOffset, boolean stopped) {}
+
+    private boolean working = true;
+
+    CompactionPass(
+            StoreContext context, StoreJournal journal, LogState log, LogTransactions transactions, Listener listener) {
+        this.context = context;
+        this.journal = journal;
+        this.log = log;
+        this.listener = listener;
+        state = log.getCompaction();
+        executor = new PassExecutor(context, journal, log, transactions, this::cancelPass);
+        filter = new BatchFilter(state, context.settings().maxCompactionKeys());
+    }
+
+    void start() {
+        if (state.cleanedOffset() < state.point()) {
+            indexKeys(state.cleanedOffset());
+        } else {
+            // Whole segments, because a slice would keep its file.
+            StoredLog storedLog = log.getStoredLog();
+            List<Segment> segments = storedLog.listSegmentsFrom(state.purgedOffset() - 1).stream()
+                    .takeWhile(segment -> segment.baseOffset() < state.horizon())
+                    .toList();
+            endOffset = segments.isEmpty() ? 0 : Math.min(segments.getLast().endOffset(), state.cleanedOffset());
+            visitSegment(segments.isEmpty() ? 0 : segments.getFirst().baseOffset());
+        }
+    }
+
+    private void indexKeys(long startOffset) {
+        long offset = skipDeletedOffsets(startOffset);
+        if (offset >= state.point()) {
+            indexEarlierBatches(state.point());
+            return;
+        }
+        executor.processBatches(
+                offset,
+                state.point(),
+                (batches, aborts) -> {
+                    for (BatchCopy batch : batches) {
+                        if (!filter.indexBatch(batch.bytes(), aborts)) {
+                            return new ScanResult(batch.getBaseOffset(), true);
+                        }
+                    }
+                    return new ScanResult(batches.getLast().getEndOffset(), false);
+                },
+                result -> {
+                    if (result.stopped()) {
+                        indexEarlierBatches(result.endOffset());
+                    } else {
+                        indexKeys(result.endOffset());
+                    }
+                });
+    }
+
+    /** A producer's last batches can begin below the cleaned offset. The segment indexes list them. */
+    private void indexEarlierBatches(long indexedEndOffset) {
+        endOffset = indexedEndOffset;
+        long startOffset = log.getLogStartOffset();
+        List<Segment> segments = log.getStoredLog().listSegmentsFrom(startOffset);
+        executor.runStep(
+                reader -> {
+                    LatestBatches latestBatches = filter.getLatestBatches();
+                    for (Segment segment : segments) {
+                        reader.getIndexReader()
+                                .visitProducerBatches(
+                                        log.getPartitionId(),
+                                        segment,
+                                        startOffset,
+                                        state.cleanedOffset(),
+                                        (producerId, _, _, _, baseOffset) -> {
+                                            if (latestBatches.hasProducer(producerId)) {
+                                                latestBatches.addBatch(producerId, baseOffset);
+                                            }
+                                        });
+                    }
+                    return startOffset;
+                },
+                this::visitSegment);
+    }
+
+    private void visitSegment(long startOffset) {
+        long offset = skipDeletedOffsets(startOffset);
+        if (offset >= endOffset) {
+            commitOutputs(true, this::completePass);
+        } else if (outputs.stream().mapToLong(SegmentOutput::getWrittenBytes).sum()
+                >= context.settings().segmentBytes() / 2) {
+            // Frees the replaced segments, which bounds the disk space that a pass needs.
+            commitOutputs(false, () -> selectSegment(offset));
+        } else {
+            selectSegment(offset);
+        }
+    }
+
+    private void selectSegment(long offset) {
+        if (offset < log.getLogStartOffset()) {
+            visitSegment(offset);
+            return;
+        }
+        Segment segment = log.getStoredLog().listSegmentsFrom(offset).getFirst();
+        OffsetRange range = new OffsetRange(offset, Math.min(segment.endOffset(), endOffset));
+        if (mayKeepFile(segment)) {
+            searchForChange(range, offset);
+        } else {
+            rewriteBatches(offset, range.endOffset());
+        }
+    }
+
+    /** The slice that an earlier pass left of a checkpoint's segment would keep that whole file, with the removed records. */
+    private boolean mayKeepFile(Segment segment) {
+        boolean slice = segment.truncated() && segment.fileId() < ProducerFiles.MIN_FILE_ID;
+        return !slice
+                && segment.isFull(
+                        Math.max(context.settings().segmentBytes() / SMALL_SEGMENT_DIVISOR, 2 * Disk.BLOCK_SIZE));
+    }
+
+    private void searchForChange(OffsetRange range, long startOffset) {
+        long offset = skipDeletedOffsets(startOffset);
+        if (offset >= range.endOffset()) {
+            // An open output holds a buffer, so a pass has only one.
+            commitOutputs(false, () -> visitSegment(offset));
+            return;
+        }
+        executor.processBatches(
+                offset,
+                range.endOffset(),
+                (batches, aborts) -> {
+                    for (BatchCopy batch : batches) {
+                        if (!filter.filterBatch(batch.bytes(), aborts).equals(batch.bytes())) {
+                            return new ScanResult(batch.getBaseOffset(), true);
+                        }
+                    }
+                    return new ScanResult(batches.getLast().getEndOffset(), false);
+                },
+                result -> {
+                    if (result.stopped()) {
+                        rewriteBatches(range.startOffset(), range.endOffset());
+                    } else {
+                        searchForChange(range, result.endOffset());
+                    }
+                });
+    }
+
+    private void rewriteBatches(long startOffset, long limitOffset) {
+        long offset = skipDeletedOffsets(startOffset);
+        if (offset >= limitOffset) {
+            visitSegment(offset);
+            return;
+        }
+        if (outputs.isEmpty() || outputs.getLast().getEndOffset() != offset) {
+            outputs.add(new SegmentOutput(context, log.getPartitionId(), journal.getProducerFiles()::allocateFileId));
+        }
+        SegmentOutput output = outputs.getLast();
+        executor.processBatches(
+                offset,
+                limitOffset,
+                (batches, aborts) -> {
+                    for (BatchCopy batch : batches) {
+                        output.addBatch(batch, filter.filterBatch(batch.bytes(), aborts));
+                    }
+                    return output.getEndOffset();
+                },
+                nextOffset -> rewriteBatches(nextOffset, limitOffset));
+    }
+
+    private void commitOutputs(boolean last, Runnable continuation) {
+        List<SegmentOutput> completed = List.copyOf(outputs);
+        StoredLog storedLog = log.getStoredLog();
+        executor.runStep(
+                reader -> {
+                    List<LogReplacement.Rewrite> rewrites = new ArrayList<>();
+                    for (SegmentOutput output : completed) {
+                        rewrites.add(output.completeSegments(reader, storedLog));
+                    }
+                    return rewrites;
+                },
+                rewrites -> {
+                    if (last) {
+                        endWork();
+                    }
+                    if (rewrites.isEmpty()) {
+                        continuation.run();
+                    } else {
+                        executor.replaceRanges(
+                                rewrites,
+                                !last,
+                                () -> {
+                                    outputs.clear();
+                                    rewrites.forEach(rewrite -> context.metrics()
+                                            .compactedBytes
+                                            .add(Math.max(0, rewrite.sourceBytes() - rewrite.getSizeBytes())));
+                                },
+                                continuation);
+                    }
+                });
+    }
+
+    private void completePass() {
+        context.metrics().compactionPasses.increment();
+        journal.setCompaction(
+                log,
+                log.getCompaction()
+                        .withCleanedOffset(Math.max(state.cleanedOffset(), endOffset))
+                        .withPurgedOffset(
+                                Math.min(state.horizon(), log.getCompaction().horizon())));
+        listener.handlePassEnd(true);
+    }
+
+    private void cancelPass() {
+        List<SegmentOutput> unused = List.copyOf(outputs);
+        context.threads().getProducerWorker().thread().execute(() -> unused.forEach(SegmentOutput::deleteFiles));
+        endWork();
+        listener.handlePassEnd(false);
+    }
+
+    private void endWork() {
+        if (working) {
+            working = false;
+            context.threads().getProducerWorker().thread().execute(filter::close);
+            listener.handleWorkEnd();
+        }
+    }
+
+    /** Retention continues during a pass. */
+    private long skipDeletedOffsets(long offset) {
+        return Math.max(offset, log.getLogStartOffset());
+    }
+}

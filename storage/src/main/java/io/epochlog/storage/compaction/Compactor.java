@@ -1,0 +1,101 @@
+package io.epochlog.storage.compaction;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.Timer;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the passes that are due, in turn and one at a time, which bounds their memory. Confined to the state thread. */
+public final class Compactor {
+    /** Bounds the work of one task while many logs wait. */
+    private static final int MAX_LOGS_PER_REVIEW = 256;
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final Function<PartitionId, PartitionLog> logLookup;
+    private final SequencedSet<LogState> waitingLogs = new LinkedHashSet<>();
+
+    /** The logs whose pass is running, waits for a checkpoint, or has just failed. */
+    private final Set<LogState> busyLogs = new HashSet<>();
+
+    private boolean working;
+    private @Nullable Timer timer;
+
+    public Compactor(StoreContext context, StoreJournal journal, Function<PartitionId, PartitionLog> logLookup) {
+        this.logLookup = logLookup;
+        this.context = context;
+        this.journal = journal;
+    }
+
+    /** Call at start-up, and after each change of the log's compaction state. */
+    public void reviewLog(LogState log) {
+        if (log.getCompaction().isPassDue() && !busyLogs.contains(log) && waitingLogs.add(log)) {
+            scheduleReview(0);
+        }
+    }
+
+    public int countPendingLogs() {
+        return waitingLogs.size() + busyLogs.size();
+    }
+
+    private void scheduleReview(long delayMs) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        timer = context.loop().scheduleMs(delayMs, this::startNextPass);
+    }
+
+    private void startNextPass() {
+        for (int count = Math.min(waitingLogs.size(), MAX_LOGS_PER_REVIEW); count > 0 && !working; count--) {
+            LogState log = waitingLogs.removeFirst();
+            if (!log.isDeleted() && log.getCompaction().isPassDue() && !tryStartPass(log)) {
+                waitingLogs.add(log);
+            }
+        }
+        if (!working && !waitingLogs.isEmpty()) {
+            scheduleReview(context.settings().retryDelayMs());
+        }
+    }
+
+    private boolean tryStartPass(LogState log) {
+        PartitionLog partitionLog = logLookup.apply(log.getPartitionId());
+        long point = log.getCompaction().point();
+        if (journal.getDiskSpace().isDiskFull()
+                || partitionLog.getStableOffset() < point
+                || journal.getRepairs().hasDamageBelow(log, point)) {
+            return false;
+        }
+        if (log.getStoredLog().getEndOffset() < point) {
+            journal.getCheckpointer().requestCleanup();
+            return false;
+        }
+        working = true;
+        busyLogs.add(log);
+        new CompactionPass(context, journal, log, partitionLog.getTransactions(), new CompactionPass.Listener() {
+                    @Override
+                    public void handleWorkEnd() {
+                        working = false;
+                        scheduleReview(0);
+                    }
+
+                    @Override
+                    public void handlePassEnd(boolean completed) {
+                        context.loop()
+                                .scheduleMs(completed ? 0 : context.settings().checkpointDelayMs(), () -> {
+                                    busyLogs.remove(log);
+                                    reviewLog(log);
+                                });
+                    }
+                })
+                .start();
+        return true;
+    }
+}

@@ -1,0 +1,136 @@
+package io.epochlog.storage.log;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.BatchMatch;
+import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.ReadResult;
+import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.TimestampLookup;
+import io.epochlog.storage.producer.ProducerBatchSearch;
+import io.epochlog.storage.segment.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The reads of one {@link PartitionLog} that may need files, and therefore complete later. Confined to the state thread. */
+final class BackgroundReads {
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundReads.class);
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final LogState log;
+    private final PartitionId partitionId;
+
+    BackgroundReads(StoreContext context, StoreJournal journal, LogState log) {
+        this.context = context;
+        this.journal = journal;
+        this.log = log;
+        partitionId = log.getPartitionId();
+    }
+
+    void readBatches(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback) {
+        ByteBuffer cached = log.readCached(journal.getCache().getView(), offset, endOffset, maxBytes);
+        long generation = log.getGeneration();
+        Consumer<ReadResult> completion = result -> callback.accept(validateResult(result, offset, generation));
+        if (cached != null || log.isDeleted()) {
+            ReadResult result = cached == null
+                    ? ReadResult.Failure.DELETED
+                    : new ReadResult.Batches(
+                            cached, log.getCachedBatches().listAppendTimes(offset, BatchHeader.findEndOffset(cached)));
+            context.loop().execute(() -> completion.accept(result));
+            return;
+        }
+        if (journal.getRepairs().isMarked(log, offset)) {
+            context.loop().execute(() -> completion.accept(ReadResult.Failure.DAMAGED));
+            return;
+        }
+        context.metrics().segmentReads.increment();
+        StoredLog storedLog = log.getStoredLog();
+        context.readInBackground(
+                partitionId,
+                priority,
+                reader -> reader.readStampedBatches(partitionId, storedLog, offset, endOffset, maxBytes),
+                completion,
+                damage -> {
+                    if (generation == log.getGeneration()) {
+                        journal.reportDamage(log, damage);
+                    }
+                    completion.accept(ReadResult.Failure.DAMAGED);
+                },
+                () -> completion.accept(ReadResult.Failure.TRANSIENT));
+    }
+
+    void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback) {
+        TimestampLookup interrupted = new TimestampLookup.Interrupted();
+        if (log.isDeleted()) {
+            context.loop().execute(() -> callback.accept(interrupted));
+            return;
+        }
+        TimestampSearch search =
+                new TimestampSearch(log, journal.getCache().getView(), timestampMs, maxValidTimestampMs);
+        readFiles(
+                reader -> {
+                    try {
+                        return search.findRecord(reader);
+                    } catch (RecordFormatException e) {
+                        LOG.warn("Cannot decode a batch of partition={}: {}", partitionId, e.toString());
+                        return interrupted;
+                    }
+                },
+                result -> callback.accept(
+                        result instanceof TimestampLookup.Found found && found.offset() < log.getLogStartOffset()
+                                ? interrupted
+                                : result),
+                () -> callback.accept(interrupted));
+    }
+
+    void matchBatch(ByteBuffer batch, Consumer<BatchMatch> callback) {
+        if (log.isDeleted()) {
+            context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
+        } else {
+            new ProducerBatchSearch(log, journal.getCache(), this::readFiles, batch, callback).continueSearch();
+        }
+    }
+
+    /** Replaces the result of a read that began in {@code generation} if its batches may have left the log since. */
+    private ReadResult validateResult(ReadResult result, long offset, long generation) {
+        if (log.isDeleted() || offset < log.getLogStartOffset()) {
+            return ReadResult.Failure.DELETED;
+        }
+        return generation == log.getGeneration() ? result : ReadResult.Failure.TRUNCATED;
+    }
+
+    private <T> void readFiles(StoreContext.ReadTask<T> task, Consumer<? super T> onSuccess, Runnable onFailure) {
+        if (log.isDeleted()) {
+            context.loop().execute(onFailure);
+            return;
+        }
+        context.readInBackground(
+                partitionId,
+                ReadPriority.CONSUMER,
+                task,
+                discardIfStale(onSuccess, onFailure),
+                discardIfStale(
+                        damage -> {
+                            journal.reportDamage(log, damage);
+                            onFailure.run();
+                        },
+                        onFailure),
+                onFailure);
+    }
+
+    /** R1: returns a completion that runs {@code onStale} instead if the log is truncated or deleted meanwhile. */
+    private <T> Consumer<T> discardIfStale(Consumer<? super T> onCurrent, Runnable onStale) {
+        long generation = log.getGeneration();
+        return result -> {
+            if (generation == log.getGeneration() && !log.isDeleted()) {
+                onCurrent.accept(result);
+            } else {
+                onStale.run();
+            }
+        };
+    }
+}

@@ -1,0 +1,232 @@
+package io.epochlog.storage.log;
+
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.Invariants;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.DirectoryIdentity;
+import io.epochlog.storage.StorageListener;
+import io.epochlog.storage.cache.CachedBatches;
+import io.epochlog.storage.cache.TailCache;
+import io.epochlog.storage.maintenance.Checkpointer;
+import io.epochlog.storage.maintenance.DiskSpaceMonitor;
+import io.epochlog.storage.maintenance.EpochArchiveRepair;
+import io.epochlog.storage.maintenance.LogReplacement;
+import io.epochlog.storage.maintenance.RepairScheduler;
+import io.epochlog.storage.producer.ProducerFiles;
+import io.epochlog.storage.producer.ProducerMerger;
+import io.epochlog.storage.producer.SnapshotExports;
+import io.epochlog.storage.recovery.SegmentRestorer;
+import io.epochlog.storage.recovery.StoreLoader;
+import io.epochlog.storage.wal.WalEntry;
+import io.epochlog.storage.wal.WalFileSet;
+import io.epochlog.storage.wal.WalWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The way to change a running store: each change goes to the WAL and to the {@link StoreState} in one step. Confined to
+ * the state thread.
+ */
+public final class StoreJournal {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreJournal.class);
+
+    private final StoreContext context;
+    private final StoreState state;
+    private final TailCache cache;
+    private final WalWriter wal;
+    private final Checkpointer checkpointer;
+    private final DiskSpaceMonitor diskSpace;
+    private final RepairScheduler repairs;
+    private final ProducerFiles producerFiles;
+    private final SnapshotExports exports;
+    private final EpochArchiveRepair archiveRepair;
+    private final EpochArchiveCache epochArchives;
+    private final SegmentRestorer restorer;
+    private @Nullable StorageListener listener;
+    private long metadataIndex;
+    private Consumer<LogState> compactionObserver = _ -> {};
+
+    public StoreJournal(StoreContext context, DirectoryIdentity identity, StoreLoader loader) throws IOException {
+        this.context = context;
+        state = loader.getState();
+        cache = loader.getCache();
+        diskSpace = new DiskSpaceMonitor(context);
+        repairs = new RepairScheduler(context, this);
+        producerFiles = new ProducerFiles(context, this, loader);
+        exports = new SnapshotExports(context, this);
+        archiveRepair = new EpochArchiveRepair(context, this);
+        epochArchives = new EpochArchiveCache(context, archiveRepair);
+        restorer = new SegmentRestorer(context, this);
+        WalFileSet files = new WalFileSet(
+                context.disk(),
+                context.settings(),
+                context.threads(),
+                loader.getWalReader().getFiles(),
+                cache.getCheckpointedAddress());
+        files.rewriteTail(
+                cache.getView(),
+                loader.getWalReader().getLastFrameAddress(),
+                loader.getWalEnd().address());
+        wal = new WalWriter(
+                context, cache, files, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
+        checkpointer = new Checkpointer(
+                context, loader, wal, this::reportDamage, producerFiles, new ProducerMerger(context, this));
+    }
+
+    public StoreState getState() {
+        return state;
+    }
+
+    public TailCache getCache() {
+        return cache;
+    }
+
+    public WalWriter getWal() {
+        return wal;
+    }
+
+    public Checkpointer getCheckpointer() {
+        return checkpointer;
+    }
+
+    public DiskSpaceMonitor getDiskSpace() {
+        return diskSpace;
+    }
+
+    public ProducerFiles getProducerFiles() {
+        return producerFiles;
+    }
+
+    public SnapshotExports getExports() {
+        return exports;
+    }
+
+    public EpochArchiveRepair getArchiveRepair() {
+        return archiveRepair;
+    }
+
+    public EpochArchiveCache getEpochArchives() {
+        return epochArchives;
+    }
+
+    public SegmentRestorer getRestorer() {
+        return restorer;
+    }
+
+    public RepairScheduler getRepairs() {
+        return repairs;
+    }
+
+    /** Release 0.1.0 neither answers a repair request nor reads the resulting segments. */
+    public boolean isRangeRepairEnabled() {
+        return state.getFeatureVersion() >= FeatureVersion.V2;
+    }
+
+    public void setListener(StorageListener listener) {
+        this.listener = listener;
+    }
+
+    /** The index reaches the WAL only with the next change, so that an idle broker writes nothing. */
+    public void recordMetadataIndex(long index) {
+        metadataIndex = Math.max(metadataIndex, index);
+    }
+
+    public void applyEntry(WalEntry entry) {
+        writeMetadataIndex();
+        state.applyEntry(entry);
+        wal.appendEntry(entry, state.getFeatureVersion());
+    }
+
+    /** Sets what runs inside each change of a log's compaction state. */
+    public void setCompactionObserver(Consumer<LogState> observer) {
+        compactionObserver = observer;
+    }
+
+    public void setCompaction(LogState log, CompactionState compaction) {
+        if (log.isDeleted() || compaction.equals(log.getCompaction())) {
+            return;
+        }
+        Invariants.checkState(
+                compaction.isWellFormed(), "partition=%s cannot have compaction=%s", log.getPartitionId(), compaction);
+        applyEntry(new WalEntry.SetCompaction(log.getPartitionId(), compaction, log.getHighWatermark()));
+        compactionObserver.accept(log);
+        Runnable changeListener = log.findCompactionListener();
+        if (changeListener != null) {
+            context.loop().execute(() -> {
+                if (changeListener.equals(log.findCompactionListener())) {
+                    changeListener.run();
+                }
+            });
+        }
+    }
+
+    void appendBatches(LogState log, ByteBuffer batches, long appendTimeMs) {
+        writeMetadataIndex();
+        long address = wal.appendBatches(log.getPartitionId(), log.getHighWatermark(), appendTimeMs, batches)
+                - batches.position();
+        CachedBatches cachedBatches = log.getCachedBatches();
+        int previousCount = cachedBatches.getCount();
+        for (int position = batches.position();
+                position < batches.limit();
+                position += BatchHeader.getBatchSize(batches, position)) {
+            cachedBatches.addBatch(batches, position, address + position, appendTimeMs);
+            log.trackTransaction(batches, position);
+        }
+        checkpointer.getSchedule().recordBatches(cachedBatches.getCount() - previousCount);
+        state.markDirty(log);
+    }
+
+    /**
+     * Applies {@code replacement} atomically with the next checkpoint, and then runs {@code onComplete}. The log's content does
+     * not change, so the WAL needs no entry. A log has one replacement in progress at a time.
+     */
+    public void replaceRanges(LogState log, LogReplacement replacement, Runnable onComplete) {
+        log.requestReplacement(replacement);
+        state.markDirty(log);
+        checkpointer.requestCheckpoint(onComplete);
+    }
+
+    /** R14: has the damage repaired in place. Without range repair, the log must be cut before the damage instead. */
+    public void reportDamage(LogState log, DamagedDataException damage) {
+        if (isRangeRepairEnabled()) {
+            repairs.recordDamage(log, damage);
+        } else {
+            reportLostSuffix(log, String.valueOf(damage.getMessage()));
+        }
+    }
+
+    /** R2: notes the loss durably and tells the listener. Nothing is discarded before the next incarnation. */
+    public void reportLostSuffix(LogState log, String reason) {
+        if (log.isDeleted() || state.isDamaged(log.getPartitionId())) {
+            return;
+        }
+        LOG.error("Damaged data in partition={}: {}", log.getPartitionId(), reason);
+        context.metrics().damageDetections.increment();
+        applyEntry(new WalEntry.MarkDamaged(log.getPartitionId()));
+        wal.awaitDurable(() -> {
+            if (listener != null) {
+                listener.handleDamage();
+            }
+        });
+    }
+
+    private void writeMetadataIndex() {
+        if (metadataIndex > state.getMetadataIndex()) {
+            WalEntry entry = new WalEntry.RecordMetadataIndex(metadataIndex);
+            state.applyEntry(entry);
+            wal.appendEntry(entry, state.getFeatureVersion());
+        }
+    }
+
+    private void handleFrameDurable() {
+        checkpointer.startCheckpointIfDue();
+        diskSpace.handleWalProgress(wal.getEndAddress());
+        cache.prepareSpareBlock(context.threads().getMaintenanceThread(), context.loop());
+    }
+}

@@ -1,0 +1,111 @@
+package io.epochlog.storage.maintenance;
+
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.DirectoryIdentity;
+import io.epochlog.storage.cache.CacheView;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.file.TransientReadException;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.recovery.IdentityFiles;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores from memory what something else deletes in the data directory: subdirectories, WAL files, the identity and the
+ * checkpoint. Writes to a deleted file that is open succeed, so nothing else would notice before the next start. Stopping
+ * instead would lose acknowledged records if one script ran on all replicas. Confined to the state thread.
+ */
+public final class DirectoryMonitor {
+    public static final long CHECK_INTERVAL_MS = 500;
+
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryMonitor.class);
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final Supplier<DirectoryIdentity> identitySource;
+    private final Disk disk;
+    private boolean checking;
+
+    /** Confined to the WAL thread. */
+    private boolean failing;
+
+    public DirectoryMonitor(StoreContext context, StoreJournal journal, Supplier<DirectoryIdentity> identitySource) {
+        this.context = context;
+        this.journal = journal;
+        this.identitySource = identitySource;
+        disk = context.disk();
+    }
+
+    public void startCheck() {
+        if (checking) {
+            return;
+        }
+        checking = true;
+        DirectoryIdentity identity = identitySource.get();
+        CacheView view = journal.getCache().getView();
+        long checkpointedAddress = journal.getCache().getCheckpointedAddress();
+        List<String> checkpointPaths = journal.getCheckpointer().listSettledPaths();
+        context.threads().getWalThread().execute(() -> {
+            try {
+                restoreDirectories();
+                journal.getWal().getFiles().restoreLostFiles(view, checkpointedAddress, this::reportLoss);
+                restoreIdentity(identity);
+                restoreCheckpoint(checkpointPaths);
+                failing = false;
+            } catch (IOException | TransientReadException e) {
+                if (!failing) {
+                    LOG.warn("Cannot check or restore the data directory; retrying: {}", e.toString());
+                }
+                failing = true;
+            }
+            context.loop().execute(() -> checking = false);
+        });
+    }
+
+    private void restoreDirectories() throws IOException {
+        if (!disk.exists(DataDirectory.IDENTITY) && !disk.exists(DataDirectory.WAL)) {
+            // The file system may be unmounted, and new files would then go to the one beneath it.
+            throw new IllegalStateException("the data directory has lost both path=" + DataDirectory.IDENTITY
+                    + " and path=" + DataDirectory.WAL + "; it was emptied or unmounted");
+        }
+        for (String directory : DataDirectory.SUBDIRECTORIES) {
+            if (!disk.exists(directory)) {
+                disk.createDirectories(directory);
+                FileIo.syncDirectory(disk, "");
+                reportLoss(directory);
+            }
+        }
+    }
+
+    private void restoreIdentity(DirectoryIdentity identity) throws IOException {
+        // The first registration writes the same files on another thread.
+        if (identity.clusterId() != null
+                && !(disk.exists(DataDirectory.IDENTITY) && disk.exists(IdentityFiles.COPY_PATH))) {
+            IdentityFiles.writeIdentity(disk, identity);
+            reportLoss(DataDirectory.IDENTITY);
+        }
+    }
+
+    private void restoreCheckpoint(List<String> paths) throws IOException {
+        for (String path : paths) {
+            if (!disk.exists(path)) {
+                context.loop().execute(() -> {
+                    if (journal.getCheckpointer().listSettledPaths().contains(path)) {
+                        reportLoss(path);
+                        journal.getCheckpointer().requestCheckpoint(() -> {});
+                    }
+                });
+            }
+        }
+    }
+
+    private void reportLoss(String path) {
+        LOG.error("Restoring path={}, which was deleted or truncated while the broker ran", path);
+        context.metrics().restoredFiles.increment();
+    }
+}

@@ -1,0 +1,183 @@
+package io.epochlog.storage.maintenance;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.AppendTime;
+import io.epochlog.storage.BatchCopy;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.DigestRequest;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.FillerBatches;
+import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.ProducerBlocksRequest;
+import io.epochlog.storage.RangeCopy;
+import io.epochlog.storage.RangeDigest;
+import io.epochlog.storage.RangeRequest;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.RepairSource;
+import io.epochlog.storage.SnapshotCopy;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.recovery.RangeDigester;
+import io.epochlog.storage.segment.SegmentInspector;
+import io.epochlog.storage.segment.SegmentSalvage;
+import io.epochlog.storage.segment.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what is intact of this store's logs, for its own repairs and those of other replicas. State thread only. */
+public record LocalRepairSource(StoreContext context, StoreJournal journal) implements RepairSource {
+    @Override
+    public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
+        LogState log = journal.getState().findLog(request.partitionId());
+        if (log == null) {
+            deliverResult(new RangeCopy(false, request.range().endOffset(), List.of()), callback);
+        } else {
+            journal.getEpochArchives()
+                    .runWithHistory(log, () -> readLogRange(log, request, callback), () -> callback.accept(null));
+        }
+    }
+
+    private void readLogRange(LogState log, RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
+        long startOffset = request.range().startOffset();
+        long requestedEndOffset = request.range().endOffset();
+        if (!holdsSameBatch(log, request)) {
+            deliverResult(new RangeCopy(false, requestedEndOffset, List.of()), callback);
+            return;
+        }
+        long epochEndOffset = log.getHistory()
+                .findEpochEnd(request.epoch(), log.getLogEndOffset())
+                .offset();
+        long endOffset = Math.min(
+                Math.min(requestedEndOffset, epochEndOffset),
+                request.committed() ? log.getHighWatermark() : Long.MAX_VALUE);
+        StoredLog storedLog = log.getStoredLog();
+        if (startOffset >= endOffset || startOffset < storedLog.start().offset()) {
+            long examinedEndOffset = startOffset >= endOffset
+                    ? requestedEndOffset
+                    : storedLog.start().offset();
+            deliverResult(new RangeCopy(true, examinedEndOffset, List.of()), callback);
+            return;
+        }
+        CompactionState compaction = log.getCompaction();
+        // Passes skip the batches below the log start, so the state does not describe them.
+        if (startOffset < Math.min(compaction.point(), log.getLogStartOffset())) {
+            deliverResult(new RangeCopy(true, requestedEndOffset, List.of()), callback);
+            return;
+        }
+        ByteBuffer cached =
+                log.readCached(journal.getCache().getView(), startOffset, endOffset, SegmentInspector.READ_BYTES);
+        if (cached != null) {
+
+            List<AppendTime> appendTimes =
+                    log.getCachedBatches().listAppendTimes(startOffset, BatchHeader.findEndOffset(cached));
+            FillerBatches.clipFillers(cached, 0, endOffset);
+            deliverResult(
+                    new RangeCopy(
+                            true,
+                            BatchHeader.findEndOffset(cached),
+                            BatchCopy.splitVerifiedBatches(cached, appendTimes),
+                            compaction),
+                    callback);
+        } else {
+            readStoredRange(log, new OffsetRange(startOffset, endOffset), callback);
+        }
+    }
+
+    @Override
+    public void readDigest(DigestRequest request, Consumer<@Nullable RangeDigest> callback) {
+        LogState log = journal.getState().findLog(request.partitionId());
+        if (log == null) {
+            context.loop().execute(() -> callback.accept(null));
+        } else {
+            journal.getEpochArchives()
+                    .runWithHistory(
+                            log,
+                            () -> new RangeDigester(context, journal, log, request, callback).computeDigest(),
+                            () -> callback.accept(null));
+        }
+    }
+
+    @Override
+    public void readEpochHistory(PartitionId partitionId, Consumer<@Nullable List<EpochEntry>> callback) {
+        LogState log = journal.getState().findLog(partitionId);
+        if (log == null) {
+            context.loop().execute(() -> callback.accept(null));
+        } else {
+            journal.getEpochArchives()
+                    .runWithHistory(
+                            log,
+                            () -> deliverResult(log.getHistory().getEntries(), callback),
+                            () -> callback.accept(null));
+        }
+    }
+
+    @Override
+    public void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
+        LogState log = journal.getState().findLog(partitionId);
+        if (log == null || log.getLogEndOffset() < logStartOffset) {
+            deliverResult(SnapshotCopy.LOST, callback);
+            return;
+        }
+        long offset = Math.max(logStartOffset, log.getStoredLog().start().offset());
+        if (offset > log.getHighWatermark()) {
+            deliverResult(SnapshotCopy.UNAVAILABLE, callback);
+            return;
+        }
+        journal.getExports()
+                .exportSnapshot(log, offset, snapshot -> callback.accept(new SnapshotCopy(snapshot, false)), damage -> {
+                    if (damage == null) {
+                        callback.accept(null);
+                        return;
+                    }
+                    journal.getRepairs().recordDamage(log, damage);
+                    OffsetRange range = damage.getRange();
+                    // Batches from the log start on can still be repaired.
+                    callback.accept(
+                            range == null || range.endOffset() <= offset
+                                    ? SnapshotCopy.LOST
+                                    : SnapshotCopy.UNAVAILABLE);
+                });
+    }
+
+    @Override
+    public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+        journal.getExports().readBlocks(request, callback);
+    }
+
+    private static boolean holdsSameBatch(LogState log, RangeRequest request) {
+        long offset = request.range().startOffset();
+        return offset < log.getLogEndOffset() && log.getHistory().findEpochAt(offset) == request.epoch();
+    }
+
+    private void readStoredRange(LogState log, OffsetRange range, Consumer<@Nullable RangeCopy> callback) {
+        long generation = log.getGeneration();
+        CompactionState compaction = log.getCompaction();
+        StoredLog storedLog = log.getStoredLog();
+        context.readInBackground(
+                log.getPartitionId(),
+                ReadPriority.REBUILD,
+                reader -> new SegmentSalvage(reader, log.getPartitionId(), storedLog, range).readBatches(),
+                result -> {
+                    if (generation != log.getGeneration()) {
+                        callback.accept(null);
+                        return;
+                    }
+                    result.damage().forEach(damage -> journal.getRepairs().recordDamage(log, damage));
+                    callback.accept(new RangeCopy(
+                            true,
+                            result.copy().examinedEndOffset(),
+                            result.copy().batches(),
+                            compaction));
+                },
+                _ -> callback.accept(null),
+                () -> callback.accept(null));
+    }
+
+    private <T> void deliverResult(T result, Consumer<? super T> callback) {
+        context.loop().execute(() -> callback.accept(result));
+    }
+}

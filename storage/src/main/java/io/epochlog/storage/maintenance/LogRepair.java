@@ -1,0 +1,242 @@
+package io.epochlog.storage.maintenance;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.BatchCopy;
+import io.epochlog.storage.FillerBatches;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.RangeCopy;
+import io.epochlog.storage.RangeRequest;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.segment.SegmentInspector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R14: one attempt to repair a log. It verifies each marked range again, fetches the damaged parts, and hands the result to
+ * its caller. It changes no file. A truncation or deletion of the log cancels it. Confined to the state thread.
+ */
+final class LogRepair {
+    /** Bounds the heap of an attempt. A larger range takes several, each of which becomes one segment. */
+    static final int MAX_FETCHED_BYTES = 16 << 20;
+
+    private final RepairContext context;
+    private final LogState log;
+    private final LogDamage damage;
+    private final List<Integer> brokerIds;
+    private final long generation;
+    private final RepairAdmission admission;
+    private final Consumer<@Nullable LogReplacement> callback;
+    private final List<BatchCopy> batches = new ArrayList<>();
+    private long fetchedBytes;
+    private long nextOffset;
+
+    /** Set once the attempt has turned from damage to this copy. */
+    private @Nullable PrefixCopy prefixCopy;
+
+    /** {@code callback} gets null if there is nothing to replace. */
+    LogRepair(
+            RepairContext context,
+            LogState log,
+            LogDamage damage,
+            List<Integer> brokerIds,
+            Consumer<@Nullable LogReplacement> callback) {
+        this.context = context;
+        this.log = log;
+        this.damage = damage;
+        this.brokerIds = brokerIds;
+        this.callback = callback;
+        generation = log.getGeneration();
+        admission = new RepairAdmission(context.journal(), log);
+        if (damage.copy != null) {
+            damage.copy.fetchedOffset = 0;
+        }
+    }
+
+    void repairNextRange() {
+        if (isCanceled() || prefixCopy != null) {
+            completeRepair(null);
+            return;
+        }
+        trimMarks();
+        OffsetRange range = damage.ranges.findRangeFrom(getFirstRepairedOffset());
+        if (range != null && fetchedBytes < MAX_FETCHED_BYTES) {
+            verifyRange(range.startOffset());
+        } else if (damage.lostPrefixCount > 0 && !batches.isEmpty()) {
+            // The producer state may be computable with these batches, so they restart the wait before an omission.
+            damage.lostPrefixCount = 1;
+            completeRepair(null);
+        } else if (damage.prefixDamaged) {
+            log.setRepairingProducers(true);
+            new PrefixFetch(context, log, damage, brokerIds, this::completeRepair).start();
+        } else if (damage.copy != null && batches.isEmpty()) {
+            nextOffset = damage.copy.nextOffset;
+            copyNextRange(damage.copy);
+        } else {
+            completeRepair(null);
+        }
+    }
+
+    private void copyNextRange(PrefixCopy copy) {
+        prefixCopy = copy;
+        copy.fetchedOffset = nextOffset;
+        boolean fetched = getFirstRepairedOffset() >= copy.endOffset;
+        if (copy.isCanceled(log) || (fetched && batches.isEmpty())) {
+            endCopy(copy);
+        } else if (!fetched && fetchedBytes < MAX_FETCHED_BYTES) {
+            OffsetRange range = new OffsetRange(log.getStoredLog().start().offset(), log.getLogEndOffset());
+            context.journal()
+                    .getEpochArchives()
+                    .runWithHistory(log, () -> fetchRange(range), () -> completeRepair(null));
+            return;
+        }
+        completeRepair(null);
+    }
+
+    private void endCopy(PrefixCopy copy) {
+        if (copy.equals(damage.copy)) {
+            damage.copy = null;
+            if (!copy.isCanceled(log)) {
+                context.journal().setCompaction(log, log.getCompaction().withBaseEpoch(copy.sourceBaseEpoch));
+            }
+        }
+    }
+
+    /** Takes the batches up to the first that no source has. */
+    private void handleCopiedRange(PrefixCopy copy, RangeRequest request, RangeFetch.Result result) {
+        int previousCount = batches.size();
+        for (BatchCopy batch : result.batches()) {
+            if (batch.getBaseOffset() <= Math.max(nextOffset, request.range().startOffset())) {
+                batches.add(batch);
+                fetchedBytes += batch.bytes().limit();
+                nextOffset = batch.getEndOffset();
+            }
+        }
+        if (batches.size() > previousCount) {
+            copyNextRange(copy);
+        } else {
+            completeRepair(null);
+        }
+    }
+
+    private boolean isCanceled() {
+        return generation != log.getGeneration() || admission.isOutdated();
+    }
+
+    /** Batches below the log start matter only for the producer state, so they are fetched only if no replica has that. */
+    private long getFirstRepairedOffset() {
+        return Math.max(
+                nextOffset,
+                damage.lostPrefixCount > 0 ? log.getStoredLog().start().offset() : log.getLogStartOffset());
+    }
+
+    private void trimMarks() {
+        OffsetRange firstRange =
+                damage.ranges.findRangeFrom(log.getStoredLog().start().offset());
+        damage.prefixDamaged |= firstRange != null && firstRange.startOffset() < log.getLogStartOffset();
+        damage.ranges.removeRange(Long.MIN_VALUE, log.getStoredLog().start().offset());
+        damage.ranges.removeRange(log.getStoredLog().getEndOffset(), Long.MAX_VALUE);
+    }
+
+    private void verifyRange(long offset) {
+        Segment segment = log.getStoredLog().listSegmentsFrom(offset).getFirst();
+        context.store()
+                .readInBackground(
+                        log.getPartitionId(),
+                        ReadPriority.REBUILD,
+                        reader -> new SegmentInspector(reader, log.getPartitionId(), segment).verifyChunks(offset),
+                        intact -> {
+                            if (!isCanceled()) {
+                                damage.ranges.removeRange(offset, intact.endOffset());
+                            }
+                            nextOffset = intact.endOffset();
+                            repairNextRange();
+                        },
+                        finding -> context.journal()
+                                .getEpochArchives()
+                                .runWithHistory(
+                                        log,
+                                        () -> fetchRange(Objects.requireNonNull(finding.getRange())),
+                                        () -> completeRepair(null)),
+                        null);
+    }
+
+    private void fetchRange(OffsetRange damagedRange) {
+        long startOffset = Math.max(damagedRange.startOffset(), getFirstRepairedOffset());
+        if (isCanceled() || startOffset >= damagedRange.endOffset()) {
+            repairNextRange();
+            return;
+        }
+        PrefixCopy activeCopy = prefixCopy;
+        if (activeCopy == null) {
+            damage.ranges.addRange(Math.max(damagedRange.startOffset(), nextOffset), damagedRange.endOffset());
+        }
+        int epoch = log.getHistory().findEpochAt(startOffset);
+        boolean committed = startOffset < log.getHighWatermark();
+        long epochEndOffset =
+                log.getHistory().findEpochEnd(epoch, log.getLogEndOffset()).offset();
+        long endOffset = Math.min(
+                Math.min(damagedRange.endOffset(), epochEndOffset),
+                committed ? log.getHighWatermark() : Long.MAX_VALUE);
+        RangeRequest request =
+                new RangeRequest(log.getPartitionId(), new OffsetRange(startOffset, endOffset), epoch, committed);
+        // Unlike the log start, this is a batch boundary.
+        long baseOffset = Math.max(damagedRange.startOffset(), nextOffset);
+        Predicate<RangeCopy> admitsCopy = copy -> {
+            copy.batches().stream()
+                    .filter(batch -> batch.matchesRequest(request))
+                    .forEach(batch -> FillerBatches.clipFiller(batch.bytes(), 0, baseOffset, endOffset));
+            return !isCanceled()
+                    && (activeCopy == null || copy.compaction().baseEpoch() == activeCopy.sourceBaseEpoch)
+                    && admission.admitCopy(copy, startOffset, baseOffset, activeCopy != null);
+        };
+        new RangeFetch(context.peers(), brokerIds, request, admitsCopy, result -> handleFetch(request, result))
+                .start(context.localSource());
+    }
+
+    private void handleFetch(RangeRequest request, RangeFetch.Result result) {
+        if (prefixCopy != null) {
+            handleCopiedRange(prefixCopy, request, result);
+            return;
+        }
+        batches.addAll(result.batches());
+        result.batches().forEach(batch -> fetchedBytes += batch.bytes().limit());
+        nextOffset = result.endOffset();
+        if (!isCanceled() && result.batches().isEmpty() && damage.discard == null) {
+            damage.discard = admission.findRequiredDiscard();
+        }
+        if (!isCanceled()
+                && request.committed()
+                && result.firstLostOffset() >= 0
+                && context.peers().includesAllPeers(log.getPartitionId(), brokerIds)) {
+            context.peers().handleLostBatch(log.getPartitionId(), result.firstLostOffset());
+        }
+        // Once the batches before a lost one are replaced, the next attempt's request starts at the lost one.
+        if (!isCanceled()
+                && result.firstLostOffset() == request.range().startOffset()
+                && result.firstLostOffset() >= log.getHighWatermark()
+                && !context.journal().getState().isDamaged(log.getPartitionId())
+                && context.peers()
+                        .mustDiscardSuffix(log.getPartitionId(), request.epoch(), result.lackingBrokerIds())) {
+            damage.discardedBatch = new LogPosition(request.epoch(), result.firstLostOffset());
+            context.journal()
+                    .reportLostSuffix(
+                            log, "no replica has the uncommitted batch at offset=" + result.firstLostOffset());
+        }
+        repairNextRange();
+    }
+
+    private void completeRepair(@Nullable LogSnapshot prefix) {
+        boolean hasResult = !isCanceled() && (prefix != null || !batches.isEmpty());
+        if (!hasResult && prefix != null) {
+            context.journal().getProducerFiles().deleteFile(log.getPartitionId(), prefix.producerFile());
+        }
+        callback.accept(hasResult ? LogReplacement.createFrom(batches, prefix) : null);
+    }
+}

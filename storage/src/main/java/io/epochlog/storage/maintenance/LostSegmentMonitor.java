@@ -1,0 +1,139 @@
+package io.epochlog.storage.maintenance;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.producer.StoredProducers;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.segment.SegmentInspector;
+import io.epochlog.storage.segment.SegmentReader;
+import io.epochlog.storage.segment.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Finds logs whose files were deleted, and has them repaired. The scrub would take up to two weeks, during which the replica
+ * counts as in sync. This reads one block of the first and of the last segment of a few logs at a time. Confined to the
+ * state thread.
+ */
+public final class LostSegmentMonitor {
+    private static final int LOGS_PER_CHECK = 2;
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final Deque<LogState> remainingLogs = new ArrayDeque<>();
+
+    /** The logs that the running check has yet to visit. */
+    private int pendingLogCount;
+
+    public LostSegmentMonitor(StoreContext context, StoreJournal journal) {
+        this.context = context;
+        this.journal = journal;
+    }
+
+    public void startCheck() {
+        if (pendingLogCount == 0) {
+            pendingLogCount = LOGS_PER_CHECK;
+            checkNextLog();
+        }
+    }
+
+    private void checkNextLog() {
+        for (; pendingLogCount > 0; pendingLogCount--) {
+            if (remainingLogs.isEmpty()) {
+                remainingLogs.addAll(journal.getState().getLogs());
+            }
+            LogState log = remainingLogs.poll();
+            if (log != null
+                    && !log.isDeleted()
+                    && !log.getStoredLog().segments().isEmpty()) {
+                checkLog(log);
+                return;
+            }
+        }
+    }
+
+    private void checkLog(LogState log) {
+        long generation = log.getGeneration();
+        StoredLog storedLog = log.getStoredLog();
+        context.readInBackground(
+                log.getPartitionId(),
+                ReadPriority.SCRUB,
+                reader -> listLosses(reader, log.getPartitionId(), storedLog),
+                losses -> {
+                    if (generation == log.getGeneration()) {
+                        reportLosses(log, losses);
+                    }
+                    completeLog();
+                },
+                _ -> completeLog(),
+                this::completeLog);
+    }
+
+    private void completeLog() {
+        pendingLogCount--;
+        checkNextLog();
+    }
+
+    private void reportLosses(LogState log, List<DamagedDataException> losses) {
+        for (DamagedDataException loss : losses) {
+            OffsetRange range = loss.getRange();
+            if (range != null
+                    && !journal.getRepairs().isMarked(log, range.startOffset())
+                    && !journal.getState().isDamaged(log.getPartitionId())) {
+                // Whatever deleted these files has probably deleted those of other logs too.
+                pendingLogCount = journal.getState().getLogs().size();
+            }
+            journal.reportDamage(log, loss);
+        }
+    }
+
+    private static List<DamagedDataException> listLosses(SegmentReader reader, PartitionId partitionId, StoredLog log) {
+        List<DamagedDataException> losses = new ArrayList<>();
+        if (!isLost(reader, partitionId, log.segments().getFirst())
+                && !isLost(reader, partitionId, log.segments().getLast())) {
+            return losses;
+        }
+        for (Segment segment : log.segments()) {
+            if (isLost(reader, partitionId, segment)) {
+                losses.add(new DamagedDataException("path=" + segment.getPath(partitionId) + " was deleted")
+                        .locateIn(segment, segment.baseOffset(), segment.endOffset()));
+            }
+        }
+        try {
+            StoredProducers producers = new StoredProducers(reader, partitionId, log);
+            producers.verifySnapshot(log.startProducers());
+            producers.verifySnapshot(log.recentProducers());
+        } catch (DamagedDataException e) {
+            losses.add(e);
+        }
+        return losses;
+    }
+
+    /** A flush creates a deleted segment again, with a hole where its earlier chunks were. */
+    private static boolean isLost(SegmentReader reader, PartitionId partitionId, Segment segment) {
+        try {
+            ByteBuffer block = reader.getChunkReader().readRange(segment.getPath(partitionId), 0, Disk.BLOCK_SIZE);
+            if (block.limit() == Disk.BLOCK_SIZE && block.getLong(0) != 0) {
+                return false;
+            }
+        } catch (DamagedDataException _) {
+            // The read below decides.
+        }
+        // After a repair the segment can be an intact slice of a file whose start is damaged.
+        try {
+            new SegmentInspector(reader, partitionId, segment).verifyChunks(segment.baseOffset());
+            return false;
+        } catch (DamagedDataException _) {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.epochlog.storage.maintenance;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.segment.Segment;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Checks once after start-up that each segment has its file, one log at a time. The scrub would take up to two weeks to
+ * notice a directory that was restored or copied incompletely. Confined to the state thread.
+ */
+public record MissingSegmentSearch(
+        StoreContext context, Iterator<LogState> logs, BiConsumer<LogState, DamagedDataException> damageHandler) {
+    public void checkNextLog() {
+        while (logs.hasNext()) {
+            LogState log = logs.next();
+            if (!log.isDeleted() && !log.getStoredLog().segments().isEmpty()) {
+                checkLog(log);
+                return;
+            }
+        }
+    }
+
+    /** Runs as a read, so that no cleanup deletes a file meanwhile. */
+    private void checkLog(LogState log) {
+        long generation = log.getGeneration();
+        PartitionId partitionId = log.getPartitionId();
+        List<Segment> segments = log.getStoredLog().segments();
+        context.readInBackground(
+                partitionId,
+                ReadPriority.SCRUB,
+                _ -> segments.stream()
+                        .filter(segment -> isFileMissing(segment.getPath(partitionId)))
+                        .toList(),
+                missingSegments -> {
+                    if (generation == log.getGeneration()) {
+                        missingSegments.forEach(segment -> damageHandler.accept(
+                                log,
+                                new DamagedDataException("path=" + segment.getPath(partitionId) + " is missing")
+                                        .locateIn(segment, 0, Long.MAX_VALUE)));
+                    }
+                    checkNextLog();
+                },
+                _ -> checkNextLog(),
+                this::checkNextLog);
+    }
+
+    /** A failed lookup is no evidence; reads and the scrub classify such errors. */
+    private boolean isFileMissing(String path) {
+        try {
+            return !context.disk().exists(path);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.epochlog.storage.maintenance;
+
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreJournal;
+import java.util.List;
+
+/** Atomically sets {@code state} and marks the batches below {@code endOffset} as missing, unless the log has left {@code generation}. */
+record PrefixDiscard(long generation, long endOffset, CompactionState state) {
+    /** The caller ensures that no repair of {@code log} runs until {@code onApplied} does. */
+    void applyTo(StoreJournal journal, LogState log, Runnable onApplied) {
+        OffsetRange offsets = new OffsetRange(0, endOffset);
+        Runnable completion = () -> {
+            if (generation == log.getGeneration()) {
+                journal.setCompaction(log, state);
+                journal.getRepairs()
+                        .restoreMarks(new ScrubState.DamageMarks(log.getPartitionId(), List.of(offsets), false));
+            }
+            onApplied.run();
+        };
+        if (generation == log.getGeneration()) {
+            LogReplacement.Range missing = new LogReplacement.Range(offsets, List.of(), true);
+            journal.replaceRanges(
+                    log, new LogReplacement(List.of(missing), null, List.of(), state, () -> {}), completion);
+        } else {
+            completion.run();
+        }
+    }
+}

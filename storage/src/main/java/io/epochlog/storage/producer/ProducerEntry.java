@@ -1,0 +1,240 @@
+package io.epochlog.storage.producer;
+
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.codec.WireReader;
+import io.epochlog.runtime.codec.WireWriter;
+import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.SequenceCheck;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One producer's epoch and its last five batches in that epoch. */
+public final class ProducerEntry {
+    public static final int MAX_BATCH_COUNT = 5;
+    public static final SequenceCheck NEXT = new SequenceCheck.Next();
+    static final SequenceCheck GAP = new SequenceCheck.Gap();
+
+    private static final SequenceCheck STALE_EPOCH = new SequenceCheck.StaleEpoch();
+    private static final int HALF_SEQUENCE_RANGE = 1 << 30;
+
+    /** Stored above the epoch's 16 bits, where 0.1.0 ignores it. */
+    private static final int DISCONTINUITY_FLAG = 1 << 16;
+
+    /** From feature version 2: {@link #startSequence} follows the epoch. Higher bits can announce further fields. */
+    private static final int START_SEQUENCE_FLAG = 1 << 17;
+
+    private final long producerId;
+    private final Deque<Batch> batches = new ArrayDeque<>(MAX_BATCH_COUNT + 1);
+    private short epoch;
+
+    /** Whether the sequence has reached its maximum in this epoch, so that a higher sequence can be an older one. */
+    private boolean wrapped;
+
+    /** The first sequence that was added in this epoch. */
+    private int startSequence;
+
+    /** Whether a later batch of this epoch skipped or reused sequences. */
+    private boolean discontinuous;
+
+    /** Mutable, because a snapshot adds every batch of the log, and each replaces its producer's oldest. */
+    private static final class Batch {
+        private int firstSequence;
+        private int recordCount;
+        private long baseOffset;
+
+        Batch setFields(int newFirstSequence, int newRecordCount, long newBaseOffset) {
+            firstSequence = newFirstSequence;
+            recordCount = newRecordCount;
+            baseOffset = newBaseOffset;
+            return this;
+        }
+
+        int getLastSequence() {
+            return addToSequence(firstSequence, recordCount - 1);
+        }
+    }
+
+    ProducerEntry(long producerId) {
+        this.producerId = producerId;
+    }
+
+    /** Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
+    public static int addToSequence(int sequence, int increment) {
+        return (sequence + increment) & Integer.MAX_VALUE;
+    }
+
+    /** Packs an epoch and a sequence into a non-negative value. */
+    public static long packState(short epoch, int sequence) {
+        return (long) Short.toUnsignedInt(epoch) << 32 | Integer.toUnsignedLong(sequence);
+    }
+
+    /** Classifies the first batch of a producer that the log has never seen. */
+    static SequenceCheck checkFirstBatch(int firstSequence) {
+        return firstSequence == 0 ? NEXT : GAP;
+    }
+
+    /** Classifies a batch by the packed epoch and last sequence alone, or returns null if it may be a retry. */
+    static @Nullable SequenceCheck checkAgainstLastSequence(
+            long state, short epoch, int firstSequence, int recordCount) {
+        short lastEpoch = (short) (state >>> 32);
+        int lastSequence = (int) state;
+        if (epoch != lastEpoch) {
+            return epoch < lastEpoch ? STALE_EPOCH : checkFirstBatch(firstSequence);
+        }
+        if (firstSequence == addToSequence(lastSequence, 1)) {
+            return NEXT;
+        }
+        return isAtOrBefore(addToSequence(firstSequence, recordCount - 1), lastSequence) ? null : GAP;
+    }
+
+    public long getProducerId() {
+        return producerId;
+    }
+
+    boolean isEmpty() {
+        return batches.isEmpty();
+    }
+
+    /** Returns whether the epoch can have earlier batches than these. */
+    boolean isFull() {
+        return batches.size() == MAX_BATCH_COUNT;
+    }
+
+    /** Returns whether the epoch's batches hold every sequence from 0 once. Requires that all of them were added. */
+    public boolean isContinuous() {
+        return startSequence == 0 && !discontinuous;
+    }
+
+    short getEpoch() {
+        return epoch;
+    }
+
+    List<ProducerBatch> listBatches() {
+        return batches.stream()
+                .map(batch -> new ProducerBatch(epoch, batch.firstSequence, batch.recordCount, batch.baseOffset))
+                .toList();
+    }
+
+    long getState() {
+        return packState(epoch, batches.getLast().getLastSequence());
+    }
+
+    long getLastBaseOffset() {
+        return batches.getLast().baseOffset;
+    }
+
+    SequenceCheck checkSequence(short batchEpoch, int firstSequence, int recordCount) {
+        if (batches.isEmpty()) {
+            return checkFirstBatch(firstSequence);
+        }
+        SequenceCheck result = checkAgainstLastSequence(getState(), batchEpoch, firstSequence, recordCount);
+        if (result != null) {
+            return result;
+        }
+        if (!wrapped && firstSequence > batches.getLast().getLastSequence()) {
+            return GAP;
+        }
+        int lastSequence = addToSequence(firstSequence, recordCount - 1);
+        for (Batch batch : batches) {
+            if (batch.firstSequence == firstSequence && batch.recordCount == recordCount) {
+                return new SequenceCheck.Duplicate(batch.baseOffset);
+            }
+            if (isAtOrBefore(lastSequence, batch.getLastSequence())) {
+                boolean overlaps = isAtOrBefore(batch.firstSequence, lastSequence);
+                return new SequenceCheck.OldDuplicate(batch.baseOffset + (overlaps ? batch.recordCount : 0));
+            }
+        }
+        return GAP;
+    }
+
+    public void addBatch(short batchEpoch, int firstSequence, int recordCount, long baseOffset) {
+        if (batchEpoch != epoch) {
+            batches.clear();
+            wrapped = false;
+            epoch = batchEpoch;
+        }
+        if (batches.isEmpty()) {
+            startSequence = firstSequence;
+            discontinuous = false;
+        } else {
+            discontinuous |= !isNextSequence(firstSequence);
+        }
+        wrapped |= (long) firstSequence + recordCount > Integer.MAX_VALUE;
+        Batch batch = isFull() ? batches.removeFirst() : new Batch();
+        batches.add(batch.setFields(firstSequence, recordCount, baseOffset));
+    }
+
+    /** Adds the effect of {@code later}, which was built from batches that follow this entry's, and returns this. */
+    ProducerEntry addEntry(ProducerEntry later) {
+        if (later.isEmpty()) {
+            return this;
+        }
+        boolean sameEpoch = !isEmpty() && epoch == later.epoch;
+        int mergedStartSequence = sameEpoch ? startSequence : later.startSequence;
+        boolean mergedDiscontinuous =
+                later.discontinuous || (sameEpoch && (discontinuous || !isNextSequence(later.startSequence)));
+        later.batches.forEach(batch -> addBatch(later.epoch, batch.firstSequence, batch.recordCount, batch.baseOffset));
+        wrapped |= later.wrapped;
+        startSequence = mergedStartSequence;
+        discontinuous = mergedDiscontinuous;
+        return this;
+    }
+
+    void removeBatchesFrom(long offset) {
+        batches.removeIf(batch -> batch.baseOffset >= offset);
+    }
+
+    void writeTo(WireWriter writer, int featureVersion) {
+        writer.writeLong(producerId);
+        if (featureVersion >= FeatureVersion.V2 && startSequence != 0 && !discontinuous) {
+            // An earlier run can hold the sequences before this one.
+            writer.writeLong(Short.toUnsignedInt(epoch) | START_SEQUENCE_FLAG).writeLong(startSequence);
+        } else {
+            writer.writeLong(isContinuous() ? epoch : epoch | DISCONTINUITY_FLAG);
+        }
+        writer.writeBoolean(wrapped).writeLong(batches.size());
+        Batch previous = new Batch();
+        for (Batch batch : batches) {
+            writer.writeLong(batch.firstSequence - previous.firstSequence)
+                    .writeLong(batch.recordCount)
+                    .writeLong(batch.baseOffset - previous.baseOffset);
+            previous = batch;
+        }
+    }
+
+    static ProducerEntry readFrom(WireReader reader) {
+        ProducerEntry entry = new ProducerEntry(reader.readLong());
+        int epochField = reader.readInt();
+        entry.epoch = (short) epochField;
+        entry.discontinuous = (epochField & DISCONTINUITY_FLAG) != 0;
+        if (epochField >= 0 && (epochField & START_SEQUENCE_FLAG) != 0) {
+            entry.startSequence = reader.readInt();
+        }
+        entry.wrapped = reader.readBoolean();
+        int batchCount = reader.readIndex(MAX_BATCH_COUNT + 1);
+        if (batchCount == 0) {
+            throw new MalformedDataException("producerId=" + entry.producerId + " has no batches");
+        }
+        Batch batch = new Batch();
+        for (int index = 0; index < batchCount; index++) {
+            batch = new Batch()
+                    .setFields(
+                            batch.firstSequence + reader.readInt(),
+                            reader.readInt(),
+                            batch.baseOffset + reader.readLong());
+            entry.batches.add(batch);
+        }
+        return entry;
+    }
+
+    private boolean isNextSequence(int sequence) {
+        return sequence == addToSequence(batches.getLast().getLastSequence(), 1);
+    }
+
+    private static boolean isAtOrBefore(int sequence, int reference) {
+        return addToSequence(reference, -sequence) < HALF_SEQUENCE_RANGE;
+    }
+}

@@ -1,0 +1,81 @@
+package io.epochlog.storage.producer;
+
+import io.epochlog.runtime.codec.Since;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.segment.IndexCursor;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log's producer state as of {@code offset}. Feature version 1 and the WAL hold it as one run, which {@code fileId},
+ * {@code blockCount} and {@code content} describe. Otherwise it consists of {@code runs}, oldest first.
+ *
+ * @param indexCursor where the batches from {@code offset} begin in the index of the segment that contains it
+ * @param content the blocks of an installed snapshot until a checkpoint writes them to a file, else null
+ * @param maxTimestampMs as in {@link LogSnapshot}; only the snapshot at the start of a log has it
+ */
+public record ProducerSnapshot(
+        long offset,
+        long fileId,
+        int blockCount,
+        IndexCursor indexCursor,
+        @Nullable ByteBuffer content,
+        @Since(2) List<ProducerRun> runs,
+        @Since(2) long maxTimestampMs) {
+    private static final long ESTIMATED_ENTRIES_PER_BLOCK = 200;
+
+    public ProducerSnapshot(
+            long offset,
+            long fileId,
+            int blockCount,
+            IndexCursor indexCursor,
+            @Nullable ByteBuffer content,
+            List<ProducerRun> runs) {
+        this(offset, fileId, blockCount, indexCursor, content, runs, LogSnapshot.UNKNOWN_TIMESTAMP);
+    }
+
+    public ProducerSnapshot withMaxTimestampMs(long timestampMs) {
+        return new ProducerSnapshot(offset, fileId, blockCount, indexCursor, content, runs, timestampMs);
+    }
+
+    public static ProducerSnapshot createInMemory(long offset, ByteBuffer content) {
+        int blockCount = content.remaining() / ProducerBlocks.BLOCK_BYTES;
+        return new ProducerSnapshot(
+                offset, 0, blockCount, IndexCursor.START, blockCount == 0 ? null : content.slice(), List.of());
+    }
+
+    public static ProducerSnapshot createFrom(long offset, List<ProducerRun> runs) {
+        return new ProducerSnapshot(offset, 0, 0, IndexCursor.START, null, List.copyOf(runs));
+    }
+
+    public List<ProducerRun> listRuns() {
+        return blockCount == 0
+                ? runs
+                : List.of(new ProducerRun(
+                        offset, fileId, blockCount, blockCount * ESTIMATED_ENTRIES_PER_BLOCK, null, content));
+    }
+
+    /** Counts a producer once for each run that has it. */
+    public long countEntries() {
+        long entryCount = 0;
+        for (ProducerRun run : listRuns()) {
+            entryCount += run.entryCount();
+        }
+        return entryCount;
+    }
+
+    /** Returns the same state with {@code merged} in place of {@code inputs}, if it consists of those. */
+    public ProducerSnapshot replaceRuns(List<ProducerRun> inputs, ProducerRun merged) {
+        List<ProducerRun> newRuns = new ArrayList<>(listRuns());
+        int index = Collections.indexOfSubList(newRuns, inputs);
+        if (index < 0) {
+            return this;
+        }
+        newRuns.subList(index, index + inputs.size()).clear();
+        newRuns.add(index, merged);
+        return createFrom(offset, newRuns).withMaxTimestampMs(maxTimestampMs);
+    }
+}

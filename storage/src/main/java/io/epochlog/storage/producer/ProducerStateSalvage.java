@@ -1,0 +1,114 @@
+package io.epochlog.storage.producer;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.segment.RetentionMark;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.segment.SegmentReader;
+import io.epochlog.storage.segment.StoredLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * The last resort once every replica has lost the producer state below its log start, without which the partition could never
+ * accept a new producer again. It corrects single flipped bits in the snapshot, and if {@code omitsLostEntries} leaves out the
+ * rest. That concerns only batches that retention or an operator has deleted. The constructor runs on the state thread, and
+ * {@link #createSnapshot} in a task of {@link ProducerFiles}.
+ */
+public final class ProducerStateSalvage {
+    private final PartitionId partitionId;
+    private final StoredLog storedLog;
+    private final long logStartOffset;
+    private final SnapshotCapture capture;
+    private final boolean omitsLostEntries;
+
+    public ProducerStateSalvage(LogState log, boolean omitsLostEntries) {
+        this.omitsLostEntries = omitsLostEntries;
+        partitionId = log.getPartitionId();
+        storedLog = log.getStoredLog();
+        logStartOffset = log.getLogStartOffset();
+        capture = new SnapshotCapture(log);
+    }
+
+    public LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer)
+            throws IOException, DamagedDataException {
+        List<ProducerRun> runs = new ArrayList<>();
+        for (ProducerRun run : storedLog.startProducers().listRuns()) {
+            runs.add(writer.writeTransferableRun(salvageEntries(reader.getDisk(), run), run.offset()));
+        }
+        ProducerSnapshot snapshot =
+                ProducerSnapshot.createFrom(storedLog.startProducers().offset(), runs);
+        List<Segment> segments = new ArrayList<>();
+        for (Segment segment : storedLog.segments()) {
+            addReadableParts(reader, segment, segments);
+        }
+        return capture.createSnapshotFrom(
+                reader,
+                writer,
+                new StoredLog(
+                        storedLog.start(),
+                        segments,
+                        storedLog.batchEpochs(),
+                        snapshot,
+                        storedLog.recentProducers(),
+                        0));
+    }
+
+    private ProducerCursor salvageEntries(Disk disk, ProducerRun run) {
+        Iterator<Integer> blockIndexes = IntStream.range(0, run.blockCount()).iterator();
+        Deque<ProducerEntry> entries = new ArrayDeque<>();
+        return () -> {
+            while (entries.isEmpty() && blockIndexes.hasNext()) {
+                entries.addAll(salvageBlock(disk, run, blockIndexes.next()));
+            }
+            return entries.pollFirst();
+        };
+    }
+
+    private List<ProducerEntry> salvageBlock(Disk disk, ProducerRun run, int index) throws DamagedDataException {
+        try {
+            ByteBuffer block = run.readBlocks(disk, partitionId, index, 1);
+            if (run.content() == null) {
+                ProducerBlocks.correctFlippedBit(block, run.offset(), index);
+            }
+            return ProducerBlocks.parseBlock(block, run.offset(), index);
+        } catch (DamagedDataException e) {
+            if (!omitsLostEntries) {
+                throw e;
+            }
+            return List.of();
+        }
+    }
+
+    private void addReadableParts(SegmentReader reader, Segment segment, List<Segment> segments)
+            throws DamagedDataException {
+        try {
+            reader.getIndexReader()
+                    .visitProducerBatches(partitionId, segment, 0, logStartOffset, (_, _, _, _, _) -> {});
+            segments.add(segment);
+        } catch (DamagedDataException e) {
+            OffsetRange range = Objects.requireNonNull(e.getRange());
+            if (!omitsLostEntries || range.endOffset() > logStartOffset) {
+                throw e;
+            }
+            if (range.startOffset() > segment.baseOffset()) {
+                segments.add(segment.truncateTo(new RetentionMark(range.startOffset(), 0, 0)));
+            }
+            if (range.endOffset() < segment.endOffset()) {
+                addReadableParts(
+                        reader, segment.slice(range.endOffset(), segment.marks().getLast()), segments);
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.epochlog.storage.producer;
+
+import io.epochlog.storage.RecordCursor;
+import io.epochlog.storage.RecordFormatException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+
+/**
+ * The records of a received batch compared with those of one stored batch. The bits are indexes of the received batch.
+ *
+ * @param sameContent the records with the same key, value and headers
+ * @param identical those of them that also have the same timestamp
+ * @param decodedBytes the cost of the comparison
+ */
+record RecordComparison(BitSet sameContent, BitSet identical, long decodedBytes) {
+    /** Compares each received record with the stored one whose index is higher by {@code indexShift}, if there is one. */
+    static RecordComparison compareRecords(ByteBuffer receivedBatch, ByteBuffer storedBatch, int indexShift)
+            throws RecordFormatException {
+        BitSet sameContent = new BitSet();
+        BitSet identical = new BitSet();
+        int firstIndex = Math.max(0, -indexShift);
+        try (RecordCursor received = new RecordCursor(receivedBatch);
+                RecordCursor stored = new RecordCursor(storedBatch)) {
+            received.skipRecords(firstIndex);
+            stored.skipRecords(firstIndex + indexShift);
+            for (int index = firstIndex; received.hasRemaining() && stored.hasRemaining(); index++) {
+                received.beginRecord();
+                stored.beginRecord();
+                if (received.compareContent(stored)) {
+                    sameContent.set(index);
+                    identical.set(index, received.getTimestampMs() == stored.getTimestampMs());
+                }
+            }
+            return new RecordComparison(sameContent, identical, received.getPosition() + stored.getPosition());
+        }
+    }
+}

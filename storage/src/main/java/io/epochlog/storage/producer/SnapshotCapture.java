@@ -1,0 +1,116 @@
+package io.epochlog.storage.producer;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.cache.CachedBatches;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.segment.SegmentReader;
+import io.epochlog.storage.segment.StoredLog;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * R11: a log's state as of its log start. The constructor runs on the state thread, and {@link #createSnapshot} in a
+ * task of {@link ProducerFiles}.
+ */
+public final class SnapshotCapture {
+    private final PartitionId partitionId;
+    private final long logStartOffset;
+    private final List<EpochEntry> history;
+    private final StoredLog storedLog;
+    private final CachedBatches cachedBatches;
+
+    public SnapshotCapture(LogState log) {
+        this(log, log.getLogStartOffset());
+    }
+
+    /** Captures the state as of another replica's log start, from the start of the first segment to the high watermark. */
+    SnapshotCapture(LogState log, long logStartOffset) {
+        partitionId = log.getPartitionId();
+        this.logStartOffset = logStartOffset;
+        history = log.getHistory().listEntriesBelow(logStartOffset);
+        storedLog = log.getStoredLog();
+        cachedBatches = log.getCachedBatches().copyFrom(storedLog.getEndOffset());
+    }
+
+    LogSnapshot createSnapshot(SegmentReader reader, ProducerRunWriter writer)
+            throws IOException, DamagedDataException {
+        return createSnapshotFrom(reader, writer, storedLog);
+    }
+
+    /** Like {@link #createSnapshot}, with the stored producer state taken from {@code producerSource}. */
+    LogSnapshot createSnapshotFrom(SegmentReader reader, ProducerRunWriter writer, StoredLog producerSource)
+            throws IOException, DamagedDataException {
+        long offset = findBaseOffset(reader);
+        Map<Long, ProducerEntry> overlay = new HashMap<>();
+        int endIndex = cachedBatches.findIndex(offset);
+        for (int index = 0; index < endIndex; index++) {
+            if (cachedBatches.getProducerId(index) >= 0) {
+                cachedBatches.addToEntry(
+                        index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
+            }
+        }
+        return buildSnapshot(
+                offset,
+                new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));
+    }
+
+    /**
+     * Derives the snapshot from one of a {@code later} offset of the same log. It lacks the producers' batches that those in
+     * between have displaced, and which applying them displaces again.
+     */
+    public LogSnapshot rewindSnapshot(SegmentReader reader, ProducerRunWriter writer, LogSnapshot later)
+            throws IOException, DamagedDataException {
+        return rewindSnapshotTo(reader, writer, later, findBaseOffset(reader));
+    }
+
+    /** Keeps each producer's batches below {@code offset} that are among its last five, which are all that it can retry. */
+    public LogSnapshot createSnapshotBelowStart(SegmentReader reader, ProducerRunWriter writer, long offset)
+            throws IOException, DamagedDataException {
+        return rewindSnapshotTo(reader, writer, createSnapshot(reader, writer), offset);
+    }
+
+    private LogSnapshot rewindSnapshotTo(SegmentReader reader, ProducerRunWriter writer, LogSnapshot later, long offset)
+            throws IOException, DamagedDataException {
+        ProducerCursor laterEntries = new ProducerMergeCursor(
+                reader.getDisk(), partitionId, later.toProducerSnapshot().listRuns(), List.of());
+        ProducerCursor entries = () -> {
+            for (ProducerEntry entry = laterEntries.readEntry(); entry != null; entry = laterEntries.readEntry()) {
+                entry.removeBatchesFrom(offset);
+                if (!entry.isEmpty()) {
+                    return entry;
+                }
+            }
+            return null;
+        };
+        return buildSnapshot(offset, writer.writeTransferableRun(entries, offset));
+    }
+
+    private long findBaseOffset(SegmentReader reader) throws DamagedDataException {
+        return logStartOffset < storedLog.getEndOffset()
+                ? BatchHeader.getBaseOffset(
+                        reader.readBatches(partitionId, storedLog, logStartOffset, logStartOffset + 1, 0), 0)
+                : cachedBatches.getBaseOffset(cachedBatches.findIndex(logStartOffset));
+    }
+
+    private LogSnapshot buildSnapshot(long offset, ProducerRun producers) {
+        long maxTimestampMs = storedLog.computeMaxTimestampMsBelow(offset);
+        for (int index = 0; index < cachedBatches.getCount() && cachedBatches.getBaseOffset(index) < offset; index++) {
+            maxTimestampMs = Math.max(maxTimestampMs, cachedBatches.getMaxTimestampMs(index));
+        }
+        return new LogSnapshot(
+                        offset,
+                        history.stream()
+                                .filter(entry -> entry.startOffset() < offset)
+                                .toList(),
+                        LogSnapshot.EMPTY.producerState(),
+                        null,
+                        maxTimestampMs)
+                .withProducers(producers);
+    }
+}

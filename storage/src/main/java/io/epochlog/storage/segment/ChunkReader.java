@@ -1,0 +1,106 @@
+package io.epochlog.storage.segment;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.WireWriter;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.file.AlignedBuffer;
+import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.file.TransientReadException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a segment's chunks with direct I/O, so that a replay evicts neither the tail cache nor the page cache. A result is
+ * valid until the next call. Confined to one thread; every method blocks.
+ */
+public final class ChunkReader {
+    private final Disk disk;
+    private final AlignedBuffer buffer;
+
+    ChunkReader(Disk disk) {
+        this.disk = disk;
+        buffer = new AlignedBuffer(disk);
+    }
+
+    /** Returns unverified bytes, fewer than {@code length} if the file ends early. */
+    public ByteBuffer readRange(String path, int position, int length) throws DamagedDataException {
+        return FileIo.readRange(disk, path, true, buffer.reserveBytes(length), position);
+    }
+
+    ChunkContent readChunk(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk)
+            throws DamagedDataException {
+        String path = segment.getPath(partitionId);
+        return SegmentChunks.verifyChunk(
+                readRange(path, chunk.position(), chunk.sizeBytes()),
+                segment.getChecksumSalt(partitionId),
+                path,
+                chunk.position());
+    }
+
+    /**
+     * Describes the chunks from {@code startPosition}, which has {@code startOffset}, to {@code end} without the index. Each run of damaged blocks becomes one
+     * unreadable entry. The scan can resume at any block, because a chunk's checksum is bound to its position.
+     */
+    List<SegmentIndex.Entry> scanEntries(
+            PartitionId partitionId, Segment segment, int startPosition, long startOffset, IndexPage.Boundary end)
+            throws DamagedDataException {
+        String path = segment.getPath(partitionId);
+        List<SegmentIndex.Entry> entries = new ArrayList<>();
+        int intactPosition = startPosition;
+        long intactOffset = startOffset;
+        try (DiskFile file = FileIo.openExisting(disk, path, true)) {
+            for (int position = startPosition; position < end.chunkPosition(); ) {
+                SegmentIndex.Entry entry =
+                        describeChunk(file, path, segment.getChecksumSalt(partitionId), position, end.chunkPosition());
+                if (entry == null) {
+                    position += Disk.BLOCK_SIZE;
+                    continue;
+                }
+                if (position > intactPosition) {
+                    entries.add(SegmentIndex.Entry.createUnreadable(
+                            intactPosition, position, intactOffset, entry.baseOffset()));
+                }
+                entries.add(entry);
+                position = entry.getEndPosition();
+                intactPosition = position;
+                intactOffset = entry.endOffset();
+            }
+        } catch (IOException e) {
+            throw new TransientReadException(path, e);
+        }
+        if (intactPosition < end.chunkPosition()) {
+            entries.add(SegmentIndex.Entry.createUnreadable(
+                    intactPosition, end.chunkPosition(), intactOffset, end.offset()));
+        }
+        return entries;
+    }
+
+    /** Returns null unless an intact chunk starts at {@code position}. */
+    private SegmentIndex.@Nullable Entry describeChunk(
+            DiskFile file, String path, long salt, int position, int endPosition) {
+        try {
+            ByteBuffer chunk = FileIo.readOpenFile(file, path, buffer.reserveBytes(Disk.BLOCK_SIZE), position);
+            int payloadBytes = SegmentChunks.readPayloadBytes(chunk);
+            if (payloadBytes < 0
+                    || payloadBytes >= Math.min(endPosition - position, SegmentChunks.getMaxPayloadBytes(chunk))) {
+                return null;
+            }
+            int chunkSize = SegmentChunks.getChunkSize(payloadBytes);
+            if (chunkSize > Disk.BLOCK_SIZE) {
+                chunk = FileIo.readOpenFile(file, path, buffer.reserveBytes(chunkSize), position);
+            }
+            ChunkContent content = SegmentChunks.verifyChunk(chunk, salt, path, position);
+            long appendTimeMs = content.appendTimes().isEmpty()
+                    ? 0
+                    : content.appendTimes().getLast().timeMs();
+            return SegmentIndex.describeChunk(position, chunk, content, appendTimeMs, new WireWriter(0));
+        } catch (DamagedDataException e) {
+            return null;
+        }
+    }
+}

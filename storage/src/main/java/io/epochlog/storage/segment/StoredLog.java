@@ -1,0 +1,225 @@
+package io.epochlog.storage.segment;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.storage.AppendTime;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.Search;
+import io.epochlog.storage.producer.ProducerRun;
+import io.epochlog.storage.producer.ProducerSnapshot;
+import io.epochlog.storage.recovery.HistoryRepair;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The part of a log that is in files, committed or not. Immutable, so any thread can read through it while the log
+ * changes. Truncation changes only this description and never a file.
+ *
+ * @param start the start of the first segment
+ * @param segments consecutive, none empty
+ * @param batchEpochs the latest changes of the leader epoch in the stored batch headers, for {@link HistoryRepair}
+ * @param startProducers the producer state as of {@code start}, which cannot be recomputed
+ * @param recentProducers the producer state as of a later offset or the same, which only saves work
+ * @param recentBatchCount approximately the number of batches after {@code recentProducers}
+ */
+public record StoredLog(
+        RetentionMark start,
+        List<Segment> segments,
+        List<EpochEntry> batchEpochs,
+        ProducerSnapshot startProducers,
+        ProducerSnapshot recentProducers,
+        long recentBatchCount) {
+    public StoredLog {
+        segments = SegmentList.copyOf(segments);
+    }
+
+    public static StoredLog createFrom(LogSnapshot snapshot) {
+        ProducerSnapshot producers = snapshot.toProducerSnapshot();
+        return new StoredLog(new RetentionMark(snapshot.offset(), 0, 0), List.of(), List.of(), producers, producers, 0);
+    }
+
+    public SegmentList getSegmentList() {
+        return (SegmentList) segments;
+    }
+
+    public StoredLog withSegments(List<Segment> newSegments, List<EpochEntry> newBatchEpochs) {
+        return new StoredLog(start, newSegments, newBatchEpochs, startProducers, recentProducers, recentBatchCount);
+    }
+
+    public RetentionMark getEnd() {
+        return segments.isEmpty() ? start : segments.getLast().marks().getLast();
+    }
+
+    public long getEndOffset() {
+        return getEnd().offset();
+    }
+
+    public boolean hasProducerState() {
+        return !segments.isEmpty() || !startProducers.listRuns().isEmpty();
+    }
+
+    /**
+     * Returns an upper bound of the timestamps below {@code start}, or {@link Long#MAX_VALUE}. The limit that applies to
+     * appends stands in where feature version 1 has stored no bound, and keeps one outlier from raising it for good.
+     */
+    public long computeMaxDroppedTimestampMs() {
+        if (start.offset() == 0) {
+            return 1;
+        }
+        // A log that was rebuilt from a snapshot has no time for its start.
+        RetentionMark mark = start.appendTimeMs() > 0 || segments.isEmpty()
+                ? start
+                : segments.getFirst().marks().getFirst();
+        long appendLimitMs = mark.appendTimeMs() > 0
+                ? mark.appendTimeMs() + TopicConfig.DEFAULTS.getMaxTimestampAheadMs()
+                : Long.MAX_VALUE;
+        return startProducers.maxTimestampMs() == LogSnapshot.UNKNOWN_TIMESTAMP
+                ? appendLimitMs
+                : Math.min(startProducers.maxTimestampMs(), appendLimitMs);
+    }
+
+    /** Like {@link #computeMaxDroppedTimestampMs}, including the segments that start below {@code offset}. */
+    public long computeMaxTimestampMsBelow(long offset) {
+        return segments.stream()
+                .takeWhile(segment -> segment.baseOffset() < offset)
+                .mapToLong(Segment::maxTimestampMs)
+                .reduce(computeMaxDroppedTimestampMs(), Math::max);
+    }
+
+    /** Returns true only if this log differs from {@code previous} by at most further chunks in its last segment's file. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasSameFilesAs(StoredLog previous) {
+        return startProducers == previous.startProducers
+                && recentProducers == previous.recentProducers
+                && getSegmentList().hasSameFilesAs(previous.getSegmentList());
+    }
+
+    /** Returns the segments that end after {@code offset}. */
+    public List<Segment> listSegmentsFrom(long offset) {
+        int firstIndex =
+                Search.countPrefix(segments.size(), index -> segments.get(index).endOffset() <= offset);
+        return segments.subList(firstIndex, segments.size());
+    }
+
+    /** Returns the last mark of the prefix that satisfies {@code condition}, or the start. */
+    public RetentionMark findLastMark(Predicate<RetentionMark> condition) {
+        int count = Search.countPrefix(
+                segments.size(),
+                index -> condition.test(segments.get(index).marks().getFirst()));
+        if (count == 0) {
+            return start;
+        }
+        List<RetentionMark> marks = segments.get(count - 1).marks();
+        return marks.get(Search.countPrefix(marks.size(), index -> condition.test(marks.get(index))) - 1);
+    }
+
+    /** Returns upper bounds of the stamps from {@code offset} to {@code endOffset}, a range within one segment. */
+    List<AppendTime> listAppendTimes(long offset, long endOffset) {
+        List<AppendTime> runs = new ArrayList<>();
+        for (RetentionMark mark : listSegmentsFrom(offset).getFirst().marks()) {
+            if (mark.offset() > offset && (runs.isEmpty() || runs.getLast().endOffset() < endOffset)) {
+                runs.add(new AppendTime(Math.min(mark.offset(), endOffset), mark.appendTimeMs()));
+            }
+        }
+        return runs;
+    }
+
+    /** Adds {@code deltaBytes} to the marks up to {@code endOffset}, a segment boundary. */
+    public StoredLog shiftSizes(long endOffset, long deltaBytes) {
+        UnaryOperator<RetentionMark> shift =
+                mark -> new RetentionMark(mark.offset(), mark.cumulativeBytes() + deltaBytes, mark.appendTimeMs());
+        List<Segment> shifted = segments.stream()
+                .map(segment -> segment.endOffset() > endOffset
+                        ? segment
+                        : segment.withMarks(segment.marks().stream().map(shift).toList()))
+                .toList();
+        return new StoredLog(
+                shift.apply(start), shifted, batchEpochs, startProducers, recentProducers, recentBatchCount);
+    }
+
+    public StoredLog truncateTo(RetentionMark end) {
+        if (end.offset() >= getEndOffset()) {
+            return this;
+        }
+        SegmentList keptSegments = getSegmentList()
+                .subList(
+                        0,
+                        Search.countPrefix(
+                                segments.size(), index -> segments.get(index).baseOffset() < end.offset()));
+        if (!keptSegments.isEmpty() && keptSegments.getLast().endOffset() > end.offset()) {
+            keptSegments =
+                    keptSegments.replaceLastSegment(keptSegments.getLast().truncateTo(end));
+        }
+        List<EpochEntry> keptEpochs = batchEpochs.stream()
+                .filter(entry -> entry.startOffset() < end.offset())
+                .toList();
+        return recentProducers.offset() <= end.offset()
+                ? new StoredLog(start, keptSegments, keptEpochs, startProducers, recentProducers, recentBatchCount)
+                : new StoredLog(start, keptSegments, keptEpochs, startProducers, startProducers, Integer.MAX_VALUE);
+    }
+
+    /** Appends {@code segment}, the sizes in whose marks count from its base offset. The batch epochs start again after it. */
+    public StoredLog attachSegment(Segment segment, int batchCount) {
+        RetentionMark end = getEnd();
+        List<RetentionMark> marks = segment.marks().stream()
+                .map(mark -> new RetentionMark(
+                        mark.offset(),
+                        end.cumulativeBytes() + mark.cumulativeBytes(),
+                        Math.max(end.appendTimeMs(), mark.appendTimeMs())))
+                .toList();
+        SegmentList list = getSegmentList();
+        if (end.offset() < segment.baseOffset()) {
+            // Only a replay whose checkpoint is lost lacks the segments before this one.
+            RetentionMark base = new RetentionMark(
+                    segment.baseOffset(),
+                    end.cumulativeBytes(),
+                    marks.getFirst().appendTimeMs());
+            list = list.appendSegment(Segment.createMissing(end.offset(), base, Long.MAX_VALUE));
+        }
+        return new StoredLog(
+                start,
+                list.appendSegment(segment.withMarks(marks)),
+                List.of(),
+                startProducers,
+                recentProducers,
+                recentBatchCount + batchCount);
+    }
+
+    /** Adds the segments that were attached to {@code current} while a checkpoint wrote this log. */
+    public StoredLog appendSegmentsOf(StoredLog current) {
+        if (current.getEndOffset() <= getEndOffset()) {
+            return this;
+        }
+        SegmentList list = getSegmentList();
+        for (Segment segment : current.listSegmentsFrom(getEndOffset())) {
+            list = list.appendSegment(segment);
+        }
+        return new StoredLog(start, list, List.of(), startProducers, recentProducers, current.recentBatchCount);
+    }
+
+    public StoredLog replaceProducerRuns(List<ProducerRun> inputs, ProducerRun merged) {
+        return new StoredLog(
+                start,
+                segments,
+                batchEpochs,
+                startProducers.replaceRuns(inputs, merged),
+                recentProducers.replaceRuns(inputs, merged),
+                recentBatchCount);
+    }
+
+    /** Returns the runs of both snapshots that are in files. */
+    public List<ProducerRun> listProducerFiles() {
+        return Stream.concat(startProducers.listRuns().stream(), recentProducers.listRuns().stream())
+                .filter(run -> run.content() == null)
+                .distinct()
+                .toList();
+    }
+
+    public List<String> listSnapshotPaths(PartitionId partitionId) {
+        return listProducerFiles().stream().map(run -> run.getPath(partitionId)).toList();
+    }
+}

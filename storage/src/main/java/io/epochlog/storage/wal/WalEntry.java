@@ -1,0 +1,60 @@
+package io.epochlog.storage.wal;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.WireTag;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.segment.Segment;
+import java.util.List;
+
+/** A change in the WAL other than an append, which {@link WalFrames} encodes in a fixed layout for speed. */
+public sealed interface WalEntry {
+    /** Adds a history entry at the log end. */
+    @WireTag(1)
+    record StartEpoch(PartitionId partitionId, int epoch, long highWatermark) implements WalEntry {}
+
+    /** Cuts records, history and producer state together (F3). */
+    @WireTag(2)
+    record Truncate(PartitionId partitionId, LogPosition position) implements WalEntry {}
+
+    /** Raises the log start. */
+    @WireTag(3)
+    record AdvanceLogStart(PartitionId partitionId, long offset, long highWatermark) implements WalEntry {}
+
+    /** Replaces a whole log (R11). */
+    @WireTag(4)
+    record InstallSnapshot(PartitionId partitionId, LogSnapshot snapshot) implements WalEntry {}
+
+    /** Replaces a log's compaction state. */
+    @WireTag(400)
+    record SetCompaction(PartitionId partitionId, CompactionState state, long highWatermark) implements WalEntry {}
+
+    /** Removes a log. */
+    @WireTag(5)
+    record DeleteLog(PartitionId partitionId) implements WalEntry {}
+
+    /** Raises the persisted metadata index (R13). */
+    @WireTag(6)
+    record RecordMetadataIndex(long metadataIndex) implements WalEntry {}
+
+    /** Adds a partition to the disk report (R2). */
+    @WireTag(7)
+    record MarkDamaged(PartitionId partitionId) implements WalEntry {}
+
+    /** Starts an incarnation, and clears the damage that its registration named (R2). */
+    @WireTag(8)
+    record BeginIncarnation(long incarnation, boolean allPartitionsReported, List<PartitionId> reportedPartitions)
+            implements WalEntry {}
+
+    /** Precedes every entry and file of {@code featureVersion}. Release 0.1.0 refuses to replay it. */
+    @WireTag(60)
+    record RaiseFeatureVersion(int featureVersion) implements WalEntry {}
+
+    /** Continues a log with the committed batches of a durable segment, in which {@code epochs} start. The sizes in its marks count from its base offset. */
+    @WireTag(360)
+    record AttachSegment(
+            PartitionId partitionId, Segment segment, List<EpochEntry> epochs, int batchCount, boolean hasTransactions)
+            implements WalEntry {}
+}

@@ -1,0 +1,246 @@
+package io.epochlog.storage.wal;
+
+import io.epochlog.runtime.codec.MalformedDataException;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.cache.TailCache;
+import io.epochlog.storage.file.AlignedBuffer;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.segment.Extent;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the WAL into a {@link TailCache} at start-up, and tells a torn tail from damage. Never modifies a file.
+ *
+ * <p>A frame is written only after the previous one is synced. An invalid frame is therefore a torn write if it is the
+ * last, and lost synced data if the header of any later frame exists.
+ */
+public final class WalReader {
+    private static final Logger LOG = LoggerFactory.getLogger(WalReader.class);
+    private static final long PROGRESS_INTERVAL_BYTES = 64L << 20;
+
+    private final Disk disk;
+    private final long salt;
+    private final TailCache cache;
+    private final List<WalFile> files = new ArrayList<>();
+    private final List<String> unidentifiedPaths = new ArrayList<>();
+    private long loadedAddress;
+    private long lastFrameAddress;
+    private boolean unreadable;
+    private BooleanSupplier salvageEnabled = () -> false;
+    private final Set<Long> unverifiedBatchAddresses = new TreeSet<>();
+    private int salvagedFrameCount;
+
+    public WalReader(Disk disk, long salt, TailCache cache) throws IOException {
+        this.disk = disk;
+        this.salt = salt;
+        this.cache = cache;
+        for (String name : disk.listDirectory(DataDirectory.WAL)) {
+            if (name.endsWith(".wal")) {
+                readFileHeader(DataDirectory.WAL + "/" + name);
+            }
+        }
+        files.sort(Comparator.comparingLong(WalFile::getEndAddress));
+    }
+
+    /** Returns the intact files, sorted by address. */
+    public List<WalFile> getFiles() {
+        return files;
+    }
+
+    /** Forgets the files of {@code extents}, which have left the WAL directory. */
+    public void removeExtents(List<Extent> extents) {
+        extents.forEach(extent -> files.remove(extent.walFile()));
+    }
+
+    /** Returns where the last frame of {@link #readFrames} starts, or its start if there was none. */
+    public long getLastFrameAddress() {
+        return lastFrameAddress;
+    }
+
+    /** Returns the files whose header or size is wrong. */
+    public List<String> getUnidentifiedPaths() {
+        return unidentifiedPaths;
+    }
+
+    /** Lets {@link #readFrames} continue past the damage that {@link WalFrameSalvage} can locate, while {@code condition} holds. */
+    public void enableSalvage(BooleanSupplier condition) {
+        salvageEnabled = condition;
+    }
+
+    public int getSalvagedFrameCount() {
+        return salvagedFrameCount;
+    }
+
+    /** Returns the replayed batches of salvaged frames that must not be served. */
+    public Set<Long> getUnverifiedBatchAddresses() {
+        return unverifiedBatchAddresses;
+    }
+
+    /** Passes the entries of all valid frames from {@code start} to {@code handler}, and returns the end of the last. */
+    public WalCursor readFrames(WalCursor start, WalFrames.EntryHandler handler) throws IOException {
+        loadedAddress = start.address();
+        lastFrameAddress = start.address();
+        long reportedAddress = start.address();
+        WalCursor cursor = start;
+        for (WalFrames.Header header = loadFrame(cursor); header != null; header = loadFrame(cursor)) {
+            try {
+                WalFrames.parseEntries(cache.getView(), cursor.address(), header.payloadBytes(), handler);
+            } catch (MalformedDataException e) {
+                throw new IOException(
+                        "WAL frame at address=" + cursor.address() + " has a valid checksum but " + e.getMessage(), e);
+            }
+            lastFrameAddress = cursor.address();
+            cursor = header.end();
+            if (cursor.address() - reportedAddress >= PROGRESS_INTERVAL_BYTES) {
+                reportedAddress = cursor.address();
+                LOG.info("Replayed {} MiB of the WAL", (reportedAddress - start.address()) >> 20);
+            }
+        }
+        return cursor;
+    }
+
+    /** Returns whether synced frames may have been lost after {@code end}, the result of {@link #readFrames}. */
+    public boolean detectDamage(WalCursor end) {
+        if (unreadable || !unidentifiedPaths.isEmpty() || (files.isEmpty() && end.sequence() > 0)) {
+            return true;
+        }
+        AlignedBuffer buffer = new AlignedBuffer(disk);
+        for (WalFile file : files) {
+            if (file.startAddress() > end.address() && findFile(file.startAddress() - 1) == null) {
+                return true;
+            }
+            long address = Math.max(file.startAddress(), end.address() + Disk.BLOCK_SIZE);
+            while (address < file.getEndAddress()) {
+                ByteBuffer blocks = buffer.reserveBytes((int) Math.min(1 << 20, file.getEndAddress() - address));
+                if (!readRange(file, address, blocks)) {
+                    return true;
+                }
+                for (int position = 0; position < blocks.capacity(); position += Disk.BLOCK_SIZE) {
+                    if (WalFrames.parseHeader(blocks.slice(position, Disk.BLOCK_SIZE), address, salt) != null) {
+                        return true;
+                    }
+                    address += Disk.BLOCK_SIZE;
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns whether no file covers {@code end}, the result of {@link #readFrames}, or the address after an incomplete frame
+     * there. By the invariant of {@link WalFileSet}, no crash can cause that.
+     */
+    public boolean isLastFileMissing(WalCursor end) {
+        WalFrames.Header incompleteFrame = loadHeader(end);
+        long address = (incompleteFrame == null ? end : incompleteFrame.end()).address();
+        if (findFile(address) != null) {
+            return false;
+        }
+        LOG.error("The WAL file for address={} is missing from directory={}", address, DataDirectory.WAL);
+        return true;
+    }
+
+    private void readFileHeader(String path) throws IOException {
+        try {
+            ByteBuffer header = FileIo.readRange(disk, path, true, disk.allocateAligned(Disk.BLOCK_SIZE), 0);
+            WalFile file =
+                    WalFile.FORMAT.decodeValue(header.limit(Math.min(header.limit(), WalFile.HEADER_BYTES)), path);
+            if (!file.getPath().equals(path)
+                    || FileIo.getFileSize(disk, path) < file.getFilePosition(file.getEndAddress())) {
+                throw new DamagedDataException("path=" + path + " does not match header=" + file);
+            }
+            files.add(file);
+        } catch (DamagedDataException e) {
+            LOG.error("Damaged WAL file: {}", e.getMessage());
+            unidentifiedPaths.add(path);
+        }
+    }
+
+    private WalFrames.@Nullable Header loadFrame(WalCursor cursor) {
+        WalFrames.Header header = loadHeader(cursor);
+        if (header == null || !loadRange(header.end().address())) {
+            return null;
+        }
+        boolean intact = header.payloadChecksum()
+                == WalFrames.computePayloadChecksum(cache.getView(), cursor.address(), header.payloadBytes());
+        return intact || (salvageEnabled.getAsBoolean() && salvagePayload(cursor.address(), header)) ? header : null;
+    }
+
+    private WalFrames.@Nullable Header loadHeader(WalCursor cursor) {
+        long address = cursor.address();
+        if (!loadRange(address + Disk.BLOCK_SIZE)) {
+            return null;
+        }
+        ByteBuffer block = cache.getView().getSlice(address, loadedAddress);
+        WalFrames.Header header = WalFrames.parseHeader(block, address, salt);
+        if (header == null && salvageEnabled.getAsBoolean()) {
+            header = WalFrameSalvage.correctHeader(block, address, salt);
+            salvagedFrameCount += header == null ? 0 : 1;
+        }
+        return header != null
+                        && header.previousChecksum() == cursor.checksum()
+                        && header.end().sequence() == cursor.sequence() + 1
+                ? header
+                : null;
+    }
+
+    /** A torn write loses whole sectors, so in the last frame anything more than a flipped bit counts as one. */
+    private boolean salvagePayload(long address, WalFrames.Header header) {
+        WalFrameSalvage salvage = new WalFrameSalvage(cache.getView(), address, header);
+        List<Long> batchAddresses = salvage.correctFlippedBit();
+        if (batchAddresses == null && loadHeader(header.end()) != null) {
+            batchAddresses = salvage.locateDamagedBatches();
+        }
+        if (batchAddresses == null) {
+            return false;
+        }
+        salvagedFrameCount++;
+        unverifiedBatchAddresses.addAll(batchAddresses);
+        return true;
+    }
+
+    private boolean loadRange(long endAddress) {
+        while (loadedAddress < endAddress) {
+            WalFile file = findFile(loadedAddress);
+            if (file == null) {
+                return false;
+            }
+            ByteBuffer slice = cache.extendTo(loadedAddress + 1).getSlice(loadedAddress, file.getEndAddress());
+            if (!readRange(file, loadedAddress, slice)) {
+                return false;
+            }
+            loadedAddress += slice.capacity();
+        }
+        return true;
+    }
+
+    private @Nullable WalFile findFile(long address) {
+        return files.stream()
+                .filter(file -> file.startAddress() <= address && address < file.getEndAddress())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean readRange(WalFile file, long address, ByteBuffer target) {
+        try {
+            FileIo.readRange(disk, file.getPath(), true, target, file.getFilePosition(address));
+            return true;
+        } catch (DamagedDataException e) {
+            LOG.error("Damaged WAL file: {}", e.getMessage());
+            unreadable = true;
+            return false;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.epochlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** T22: repairs between replicas that have compacted the same log to different degrees. */
+final class CompactedRepairTest {
+    private static final String PADDING = "p=" + "x".repeat(900);
+
+    private final ReplicatedStores replicas = new ReplicatedStores(1, 2, StorageSettings.TINY);
+    private final KeyedLog target = new KeyedLog(replicas.getStore(0));
+    private final KeyedLog source = new KeyedLog(replicas.getStore(1));
+
+    /** The deleted key's value is in the first segment, and its tombstone in the last. */
+    @BeforeEach
+    void writeLogs() {
+        for (KeyedLog log : List.of(target, source)) {
+            log.commitRecords("deleted=1", "kept=1");
+            log.commitRecords(Collections.nCopies(12, PADDING).toArray(String[]::new));
+            log.commitRecords("deleted", "p=last");
+        }
+        replicas.evictCaches();
+    }
+
+    @Test
+    void clipsFillerOfCleanerSource() throws IOException {
+        source.compactLog();
+        target.fixture().disk.delete(target.fixture().listFiles(".segment").get(1));
+        assertThat(target.awaitRecords()).containsExactly("1:kept=1", "14:deleted", "15:p=last");
+    }
+
+    @Test
+    void lostTombstoneDoesNotRestoreKey() throws IOException {
+        source.compactLog();
+        source.expireTombstones();
+        target.fixture().disk.delete(target.fixture().listFiles(".segment").getLast());
+        assertThat(target.awaitRecords()).containsExactly("1:kept=1", "15:p=last");
+    }
+
+    @Test
+    void compactsAgainAfterRepairFromUncleanedSource() throws IOException {
+        target.compactLog();
+        target.fixture().disk.delete(target.fixture().listFiles(".segment").getFirst());
+        assertThat(target.awaitRecords()).containsExactly("1:kept=1", "14:deleted", "15:p=last");
+        assertThat(target.fixture().getCount("compaction_passes")).isEqualTo(2);
+    }
+
+    @Test
+    void prefixCopyKeepsOwnRecordsUntilSourceHasReplacedThem() {
+        target.compactLog();
+        source.getLog().getCompaction().setState(source.getState().withBaseEpoch(5));
+        replicas.unreachableIndexes.add(1);
+        target.getLog().getCompaction().copyPrefix(5, 16);
+        target.fixture().simulation.runForMs(10_000);
+        assertThat(target.readRecords()).containsExactly("1:kept=1", "14:deleted", "15:p=last");
+        replicas.unreachableIndexes.clear();
+        target.fixture().waitUntil(() -> target.getState().baseEpoch() == 5);
+        assertThat(target.fixture().getCount("repaired_bytes"))
+                .isEqualTo(source.getLog().getSizeBytes());
+    }
+
+    @Test
+    void refusesSourceUntilItHasCleanedUpToTheHorizon() throws IOException {
+        target.compactLog();
+        target.expireTombstones();
+        target.fixture().disk.delete(target.fixture().listFiles(".segment").getFirst());
+        assertThat(target.readRecords()).isNull();
+        target.fixture().simulation.runForMs(10_000);
+        assertThat(target.readRecords()).isNull();
+        source.compactLog();
+        assertThat(target.awaitRecords()).containsExactly("1:kept=1", "15:p=last");
+    }
+}

@@ -1,0 +1,137 @@
+package io.epochlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A start-up tells missing WAL files from the end of the WAL, without the controller's record of the WAL position. */
+final class MissingWalFileTest {
+    private StoreFixture fixture;
+
+    /** Frames of one block end at file boundaries, and the larger ones span two or more files. */
+    @ParameterizedTest(name = "featureVersion={0}, valueBytes={1}")
+    @CsvSource({"1, 10", "1, 9000", "2, 10", "2, 9000", "2, 40000"})
+    void missingFilesThatHeldARecordAreReported(int featureVersion, int valueBytes) {
+        registerStore(featureVersion);
+        int lossCount = 0;
+        for (int endOffset = 1; endOffset <= 24; endOffset++) {
+            if (endOffset % 7 == 0) {
+                fixture.forceCheckpoint();
+            }
+            appendRecord(valueBytes);
+            fixture.node.kill();
+            SimulatedDisk.Snapshot intactDisk = fixture.disk.captureSnapshot();
+            for (List<String> deletedPaths : listSubsets(fixture.listFiles(".wal"))) {
+                deletedPaths.forEach(fixture.disk::deleteTree);
+                fixture.openStore();
+                if (fixture.getLog().getLogEndOffset() < endOffset) {
+                    lossCount++;
+                    assertThat(isLossReported())
+                            .as("deletedPaths=%s at endOffset=%d", deletedPaths, endOffset)
+                            .isTrue();
+                }
+                fixture.node.kill();
+                fixture.disk.restoreSnapshot(intactDisk);
+            }
+            fixture.openStore();
+            assertThat(isLossReported()).isFalse();
+        }
+        assertThat(lossCount).isGreaterThanOrEqualTo(24);
+    }
+
+    @ParameterizedTest(name = "checkpointed={0}")
+    @ValueSource(booleans = {false, true})
+    void missingDirectoryIsReportedUntilTheNextIncarnation(boolean checkpointed) {
+        registerStore(FeatureVersion.V2);
+        if (checkpointed) {
+            fixture.forceCheckpoint();
+        }
+        appendRecord(10);
+        fixture.node.kill();
+        fixture.disk.deleteTree("wal");
+
+        fixture.openStore();
+        assertThat(isLossReported()).isTrue();
+        fixture.restartAfterPowerLoss();
+        assertThat(isLossReported()).isTrue();
+        fixture.beginIncarnation();
+        appendRecord(10);
+        fixture.restartAfterPowerLoss();
+        assertThat(isLossReported()).isFalse();
+        assertThat(fixture.getLog().getLogEndOffset()).isEqualTo(1);
+    }
+
+    @ParameterizedTest(name = "valueBytes={0}")
+    @ValueSource(ints = {10, 9_000})
+    void crashAtAnyFileOperationIsNotReportedAsALoss(int valueBytes) {
+        for (int operationCount = 0; operationCount < 100; operationCount++) {
+            registerStore(FeatureVersion.V2);
+            fixture.disk.crashAfterOperations(operationCount);
+            while (fixture.node.isRunning()) {
+                startAppend(valueBytes);
+                fixture.simulation.runForMs(50);
+            }
+            fixture.restartAfterPowerLoss();
+            assertThat(isLossReported()).as("operationCount=%d", operationCount).isFalse();
+        }
+    }
+
+    /** Release 0.1.0 has no copy of the identity, and assigns a file only when it writes to it. */
+    @Test
+    void walOfTheFirstReleaseMayEndAtAFileBoundary() throws IOException {
+        registerStore(FeatureVersion.V1);
+        long endAddress;
+        do {
+            appendRecord(10);
+            endAddress = fixture.loadDirectory().getWalEnd().address();
+        } while (fixture.findWalFile(endAddress - 1).getEndAddress() != endAddress);
+        long endOffset = fixture.getLog().getLogEndOffset();
+        fixture.node.kill();
+        fixture.disk.delete(fixture.findWalFile(endAddress).getPath());
+        fixture.disk.delete("wal/identity");
+
+        fixture.openStore();
+        fixture.restartAfterPowerLoss();
+
+        assertThat(isLossReported()).isFalse();
+        assertThat(fixture.getLog().getLogEndOffset()).isEqualTo(endOffset);
+    }
+
+    private void registerStore(int featureVersion) {
+        fixture = StoreFixture.startStore(1, featureVersion);
+        fixture.beginIncarnation();
+    }
+
+    private void appendRecord(int valueBytes) {
+        startAppend(valueBytes);
+        fixture.awaitDurable();
+    }
+
+    private void startAppend(int valueBytes) {
+        int endOffset = (int) fixture.getLog().getLogEndOffset() + 1;
+        fixture.appendEpoch(endOffset, endOffset, valueBytes);
+    }
+
+    private boolean isLossReported() {
+        return fixture.store.getDiskReport().allPartitionsDamaged();
+    }
+
+    /** Returns the subsets that have, or lack, at most two of {@code paths}. */
+    private static List<List<String>> listSubsets(List<String> paths) {
+        return IntStream.range(1, 1 << paths.size())
+                .filter(mask -> Integer.bitCount(mask) <= 2 || Integer.bitCount(mask) >= paths.size() - 2)
+                .mapToObj(mask -> IntStream.range(0, paths.size())
+                        .filter(index -> (mask & (1 << index)) != 0)
+                        .mapToObj(paths::get)
+                        .toList())
+                .toList();
+    }
+}
