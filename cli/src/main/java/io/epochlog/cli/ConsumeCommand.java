@@ -17,6 +17,7 @@ import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -58,6 +59,9 @@ final class ConsumeCommand implements Callable<Integer> {
 
     @Mixin
     OutputOptions output;
+
+    @Mixin
+    RecordFilter filter;
 
     @Parameters(paramLabel = "TOPIC", description = "Topic name.")
     String topic;
@@ -104,6 +108,9 @@ final class ConsumeCommand implements Callable<Integer> {
     /** A commit without arguments omits these positions, since their epochs await validation. */
     private final Map<TopicPartition, OffsetAndMetadata> rewoundPositions = new HashMap<>();
 
+    @Option(names = "--uncommitted", description = "Also print the records of open and aborted transactions.")
+    boolean includesUncommitted;
+
     private long printedCount;
 
     /** Whether the consumer is polling, which it does only after all earlier records were written out. */
@@ -112,6 +119,7 @@ final class ConsumeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws ExecutionException, InterruptedException, IOException {
         validateOptions();
+        stopsAtEnd |= filter.endTime != null;
         List<TopicPartition> partitions;
         Uuid topicId;
         try (Admin admin = connection.createAdmin()) {
@@ -162,6 +170,14 @@ final class ConsumeCommand implements Callable<Integer> {
         if (startOffset != null && startsAtBeginning) {
             throw new ParameterException(command.commandLine(), "--offset excludes --from-beginning");
         }
+        if (groupId != null && !filter.isEmpty()) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--group excludes --key, --from-time and --until-time: it would commit the omitted records");
+        }
+        if (filter.startTime != null && (startOffset != null || startsAtBeginning)) {
+            throw new ParameterException(command.commandLine(), "--from-time excludes --offset and --from-beginning");
+        }
         if (maxRecordCount < 1) {
             throw new ParameterException(
                     command.commandLine(), "--max-messages=" + maxRecordCount + " must be positive");
@@ -172,6 +188,8 @@ final class ConsumeCommand implements Callable<Integer> {
         Properties properties = connection.getRecordClientProperties();
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+        properties.put(
+                ConsumerConfig.ISOLATION_LEVEL_CONFIG, includesUncommitted ? "read_uncommitted" : "read_committed");
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         properties.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, MAX_FETCH_BYTES);
         properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
@@ -207,6 +225,7 @@ final class ConsumeCommand implements Callable<Integer> {
             return;
         }
         consumer.assign(partitions);
+        filter.seekToStartTime(consumer, partitions);
         if (startOffset != null) {
             Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
@@ -265,6 +284,7 @@ final class ConsumeCommand implements Callable<Integer> {
     private void printBatch(
             KafkaConsumer<byte[], byte[]> consumer, RecordPrinter printer, ConsumerRecords<byte[], byte[]> records)
             throws IOException {
+        Predicate<ConsumerRecord<byte[], byte[]>> isSelected = filter.createPredicate();
         for (TopicPartition partition : records.partitions()) {
             Optional<Integer> printedEpoch = Optional.empty();
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
@@ -277,9 +297,11 @@ final class ConsumeCommand implements Callable<Integer> {
                     rewoundPositions.put(partition, position);
                     break;
                 }
-                printer.printRecord(record);
+                if (isSelected.test(record)) {
+                    printer.printRecord(record);
+                    printedCount++;
+                }
                 printedEpoch = record.leaderEpoch();
-                printedCount++;
             }
         }
         printer.flushOutput();

@@ -2,6 +2,8 @@ package io.epochlog.cli;
 
 import io.epochlog.cli.operator.GapQueries;
 import io.epochlog.cli.operator.HealthReport;
+import io.epochlog.cli.operator.UsageQueries;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.launcher.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,7 +36,8 @@ record TopSample(
         List<TopicDescription> topics,
         List<Group> groups,
         boolean groupsComplete,
-        Map<TopicPartition, Long> endOffsets) {
+        Map<TopicPartition, Long> endOffsets,
+        Map<Integer, OperatorResponse.Usage> usagesByBrokerId) {
     /** Bounds each query during an outage, in which the client would retry it until the command's timeout. */
     private static final int OUTAGE_TIMEOUT_MS = 2_000;
 
@@ -72,7 +75,8 @@ record TopSample(
                     topics,
                     groupsWithoutGaps,
                     listing.errors().get().isEmpty(),
-                    gaps.subtractGaps(endOffsets));
+                    gaps.subtractGaps(endOffsets),
+                    UsageQueries.fetchUsages(connection));
         } catch (ExecutionException e) {
             return new TopSample(
                     System.nanoTime(),
@@ -81,6 +85,7 @@ record TopSample(
                     List.of(),
                     List.of(),
                     false,
+                    Map.of(),
                     Map.of());
         }
     }

@@ -7,10 +7,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 
 /** Parses the {@code --config} options of a topic. In picocli's own maps, a repeated key silently takes its last value. */
-final class TopicSettings {
+public final class TopicSettings {
     private TopicSettings() {}
 
-    static Map<String, String> parseSettings(CommandSpec command, List<String> texts) {
+    public static Map<String, String> parseSettings(CommandSpec command, List<String> texts) {
         Map<String, String> settings = new LinkedHashMap<>();
         for (String text : texts) {
             String[] keyAndValue = text.split("=", 2);

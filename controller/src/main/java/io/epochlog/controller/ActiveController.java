@@ -3,6 +3,7 @@ package io.epochlog.controller;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.EpochLineage;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
@@ -51,6 +52,8 @@ final class ActiveController {
     private final TopicOperations topics;
     private final TopicIdRetirement topicIdRetirement;
     private final LeaderBalancer balancer;
+    private final LoadBalancer loadBalancer;
+    private final BrokerDrainer drainer;
     private final FeatureUpgrade upgrade;
     private final BarrierTracker barriers;
     private final WriteFencing fencing;
@@ -99,6 +102,7 @@ final class ActiveController {
         topicIdRetirement =
                 new TopicIdRetirement(detector::getObservedMs, settings.limits().topicIdLifetimeMs());
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
+        loadBalancer = new LoadBalancer(elections, detector, metrics, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
         fencing = new WriteFencing(reports, detector, exitMonitor);
@@ -115,9 +119,13 @@ final class ActiveController {
             membership.runMaintenance(batch);
             topicIdRetirement.runRound(batch);
         });
-        balanceTrigger = queue.createTrigger(balancer::runRound);
+        balanceTrigger = queue.createTrigger(batch -> {
+            balancer.runRound(batch);
+            loadBalancer.runRound(batch, runtime.loop().getWallClockMs());
+        });
         reassignmentTrigger = queue.createTrigger(reassignments::runRound);
-        drainTrigger = queue.createTrigger(new BrokerDrainer(elections, detector::getObservedMs)::runRound);
+        drainer = new BrokerDrainer(elections, detector::getObservedMs);
+        drainTrigger = queue.createTrigger(drainer::runRound);
     }
 
     /** Writes the first entry, which names the cluster if it is new, and runs {@code onCommitted}. */
@@ -166,6 +174,20 @@ final class ActiveController {
 
     LeaderBalancer getBalancer() {
         return balancer;
+    }
+
+    LoadBalancer getLoadBalancer() {
+        return loadBalancer;
+    }
+
+    /** Notes that {@code broker} has no CPU time to spare. */
+    void recordSaturation(BrokerIncarnation broker) {
+        balancer.recordSaturation(broker);
+        recordBusyBroker();
+    }
+
+    void recordBusyBroker() {
+        drainer.recordBusyBroker();
     }
 
     SlowBrokerPolicy getSlowBrokers() {
@@ -276,6 +298,7 @@ final class ActiveController {
             case ControllerRequest.AddPartitions add -> topics.addPartitions(batch, add);
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(batch, alter);
             case ControllerRequest.AlterAcls alter -> SecurityOperations.alterAcls(batch, alter);
+            case ControllerRequest.AlterQuotas alter -> SecurityOperations.alterQuotas(batch, alter);
             case ControllerRequest.AlterUser alter -> SecurityOperations.alterUser(batch, alter);
             case ControllerRequest.AllocateProducerIds _ -> reply = allocateProducerIds(batch);
             case ControllerRequest.GetLineage get -> reply = getLineage(batch, get);
@@ -299,6 +322,8 @@ final class ActiveController {
                 reassignments.setThrottle(batch, throttle.bytesPerSecond());
             case ControllerRequest.ListReassignments _ ->
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
+            case ControllerRequest.AlterClusterSettings alter -> topics.alterClusterSettings(batch, alter);
+            case ControllerRequest.SetProtection protection -> GroupProtections.setProtection(batch, protection);
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
             case ControllerRequest.FinalizeUpgrade _ -> finalizeUpgrade(batch);
@@ -321,6 +346,7 @@ final class ActiveController {
     }
 
     private static ControllerReply allocateProducerIds(WriteBatch batch) {
+
         long firstProducerId = batch.getState().getNextProducerId();
         batch.addRecord(new ControllerRecord.SetNextProducerId(firstProducerId + PRODUCER_ID_BLOCK_SIZE));
         return new ControllerReply.ProducerIdBlock(firstProducerId, PRODUCER_ID_BLOCK_SIZE);
@@ -442,7 +468,8 @@ final class ActiveController {
                 partitionIds.stream()
                         .limit(MAX_DESCRIBED_RECOVERIES)
                         .map(partitionId -> recoveries.describeElection(batch, partitionId))
-                        .toList());
+                        .toList(),
+                loadBalancer.isBalancing());
     }
 
     private ReplicaPlacer createPlacer(ControllerState state) {

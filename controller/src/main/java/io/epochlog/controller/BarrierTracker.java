@@ -97,6 +97,7 @@ final class BarrierTracker {
                     ControllerRequest.DeleteRecords _,
                     ControllerRequest.AlterAcls _,
                     ControllerRequest.AlterUser _,
+                    ControllerRequest.AlterQuotas _,
                     ControllerRequest.AllocateProducerIds _,
                     ControllerRequest.DeclareLost _,
                     ControllerRequest.ForceElection _,
@@ -105,6 +106,8 @@ final class BarrierTracker {
                     ControllerRequest.Decommission _,
                     ControllerRequest.CancelDecommission _,
                     ControllerRequest.SetReassignmentThrottle _,
+                    ControllerRequest.SetProtection _,
+                    ControllerRequest.AlterClusterSettings _,
                     ControllerRequest.FinalizeUpgrade _ -> true;
             default -> false;
         };

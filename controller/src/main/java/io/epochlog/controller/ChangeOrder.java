@@ -74,6 +74,20 @@ final class ChangeOrder {
                 alter.resetKeys().forEach(key -> values.putIfAbsent(key, "default"));
                 values.forEach((key, value) -> addTopicChange(alter.topicId(), "setting=" + key, value));
             }
+            case ControllerRequest.AlterClusterSettings alter
+            when !alter.validateOnly() -> {
+                Map<String, String> values = new TreeMap<>(alter.settings());
+                alter.resetKeys().forEach(key -> values.putIfAbsent(key, "default"));
+                values.forEach((key, value) -> addChange("the cluster-wide setting=" + key, value));
+            }
+            case ControllerRequest.AlterQuotas alter -> {
+                Map<String, String> values = new TreeMap<>(alter.values());
+                alter.removedKeys().forEach(key -> values.putIfAbsent(key, "default"));
+                values.forEach((key, value) -> addChange("quota=" + key + " of " + alter.entity(), value));
+            }
+            case ControllerRequest.SetProtection protection ->
+                addTopicChange(
+                        protection.topicId(), "the protection by group=" + protection.groupId(), protection.enabled());
             case ControllerRequest.AddPartitions add when !add.validateOnly() -> checkNotRecreated(add.topicId());
             case ControllerRequest.DeleteRecords delete -> addRecordDeletion(delete);
             case ControllerRequest.Reassign move -> addPartitionChange(move.partitionId(), "assignment", request);

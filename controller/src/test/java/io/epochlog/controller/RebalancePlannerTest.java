@@ -23,6 +23,20 @@ class RebalancePlannerTest {
     private final WriteBatch batch = new WriteBatch(new ControllerState());
     private final Map<PartitionId, List<Integer>> assignments = new TreeMap<>();
 
+    @Test
+    void keepsLeadersThatLoadHasChosenUntilReplicasMustMove() {
+        addBrokers(0, 3, 1);
+        createPartitions(24);
+        assignments.replaceAll((_, _) -> List.of(0, 1, 2));
+        assertThat(planReassignments()).isNotEmpty();
+        assertThat(RebalancePlanner.planReplicaMoves(batch.getImage().getBrokers(), assignments, PEER_LIMIT))
+                .isEmpty();
+
+        addBrokers(3, 1, 1);
+        assertThat(RebalancePlanner.planReplicaMoves(batch.getImage().getBrokers(), assignments, PEER_LIMIT))
+                .isEqualTo(planReassignments());
+    }
+
     @ParameterizedTest
     @CsvSource({
         // brokers, added brokers, racks, partitions, highest peer count

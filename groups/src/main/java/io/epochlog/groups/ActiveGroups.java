@@ -122,6 +122,7 @@ final class ActiveGroups {
         if (!runOrReset(machine, machine.getRegexes()::updateResolutions)) {
             return true;
         }
+        machine.logMembership();
         if (machine.isIdle()) {
             stopMachine(machine);
             return true;

@@ -165,6 +165,9 @@ final class GroupAdminApi {
 
     private static DeletableGroupResult deleteGroup(
             Shard shard, RequestContext context, String groupId, DeletionOrder order) {
+        shard.getOffsets()
+                .listTopics(groupId)
+                .forEach(topic -> shard.getReleasedOffsets().checkRemoval(groupId, topic.getTopicName()));
         DeletableGroupResult result = shard.callGroup(groupId, machine -> {
             Group group = machine.findGroup();
             if (group != null && group.isEmpty()) {
@@ -180,8 +183,9 @@ final class GroupAdminApi {
                 List<Integer> indexes = topic.listOffsets().stream()
                         .map(CommittedOffset::partitionIndex)
                         .toList();
-                shard.getWriter().addOffsetChange(OffsetChange.createRemoval(groupId, topic.getTopicName(), indexes));
+                shard.changeOffsets(OffsetChange.createRemoval(groupId, topic.getTopicName(), indexes));
             }
+            shard.getTransactions().getPendingOffsets().removeGroup(groupId);
             shard.getOffsets().removeGroupIfEmpty(groupId);
         }
         return result;

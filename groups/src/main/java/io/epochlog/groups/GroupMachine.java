@@ -49,8 +49,10 @@ final class GroupMachine {
     private final DeletedOffsets deletedOffsets = new DeletedOffsets();
     private final DeletedAssignments deletedAssignments = new DeletedAssignments(this);
     private final SilentMembers silentMembers;
+    private final MembershipLog membershipLog;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
+    private boolean handlingTimeout;
 
     /** {@code taskRunner} runs the work that no request starts. */
     GroupMachine(String groupId, GroupThread thread, Shard shard, BiConsumer<GroupMachine, Runnable> taskRunner) {
@@ -59,12 +61,16 @@ final class GroupMachine {
         this.shard = shard;
         acknowledgements = new AssignmentAcknowledgements(this, thread.getLoop());
         classicMembership = new ClassicMembership(shard);
+        membershipLog = new MembershipLog(groupId);
         scheduler = new ShardScheduler(
                 thread.getLoop(),
                 thread.getSessionClock(),
                 timeout -> taskRunner.accept(this, () -> {
+                    handlingTimeout = true;
                     applyResult(timeout.generateRecords());
                     recordDepartures();
+                    logMembership();
+                    handlingTimeout = false;
                 }));
         silentMembers = new SilentMembers(this, shard, scheduler);
         stateMachine = thread.getFactory().createShard(scheduler);
@@ -94,6 +100,7 @@ final class GroupMachine {
         if (isIdle()) {
             return;
         }
+        membershipLog.addLoadedMembers(findGroup());
         manager.onLoaded();
         if (findGroup() instanceof ConsumerGroup group) {
             // KAFKA-21303: Kafka starts the KIP-848 session timeout for classic members too.
@@ -134,6 +141,7 @@ final class GroupMachine {
                     if (record.value() == null && record.key() instanceof ConsumerGroupMemberMetadataKey key) {
                         handleConsumerMemberRemoval(key.memberId());
                     }
+                    membershipLog.observeRecord(record, handlingTimeout);
                 }
                 shard.getWriter()
                         .addRecords(result.records().stream()
@@ -213,6 +221,10 @@ final class GroupMachine {
         if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recordDepartures(group);
         }
+    }
+
+    void logMembership() {
+        membershipLog.observeGroup(findGroup(), handlingTimeout);
     }
 
     /** Throws GROUP_MAX_SIZE_REACHED unless the group may exist and its members may take {@code addedBytes} more. */

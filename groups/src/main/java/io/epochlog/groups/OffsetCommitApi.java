@@ -176,20 +176,35 @@ final class OffsetCommitApi {
             return result.response();
         });
         commits.removeIf(commit -> commit.offsets().isEmpty());
-        shard.getOffsetMemory().checkGroupCreation(request.groupId(), Errors.INVALID_COMMIT_OFFSET_SIZE);
-        shard.getOffsetMemory().checkCommits(commits);
-        commits.forEach(shard.getWriter()::addOffsetChange);
+        checkLimits(shard, request.groupId(), commits);
+        commits.forEach(shard::changeOffsets);
         return response;
+    }
+
+    /** Converts Kafka's offset records, and throws if they exceed a memory limit or are below a released offset. */
+    static List<OffsetChange> convertWithinLimits(Shard shard, String groupId, List<CoordinatorRecord> records) {
+        List<OffsetChange> commits = new ArrayList<>();
+        records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
+        checkLimits(shard, groupId, commits);
+        return commits;
+    }
+
+    private static void checkLimits(Shard shard, String groupId, List<OffsetChange> commits) {
+        shard.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
+        shard.getOffsetMemory().checkCommits(commits);
+        commits.forEach(shard.getReleasedOffsets()::checkCommit);
     }
 
     private static OffsetDeleteResponseData runDelete(
             Shard shard, RequestContext context, OffsetDeleteRequestData request, DeletionOrder order) {
+        request.topics().forEach(topic -> shard.getReleasedOffsets().checkRemoval(request.groupId(), topic.name()));
         OffsetDeleteResponseData response = shard.callGroup(
                 request.groupId(),
                 machine -> machine.getStateMachine()
                         .deleteOffsets(context, request)
                         .response());
         List<OffsetChange> removals = new ArrayList<>();
+        List<OffsetChange> pendingRemovals = new ArrayList<>();
         for (OffsetDeleteResponseTopic responseTopic : response.topics()) {
             TopicMetadata topic = shard.getTopics().findTopic(Uuid.ZERO_UUID, responseTopic.name());
             List<Integer> removedIndexes = new ArrayList<>();
@@ -203,14 +218,18 @@ final class OffsetCommitApi {
             TopicOffsets stored = shard.getOffsets().findTopic(request.groupId(), responseTopic.name());
             if (stored != null && !removedIndexes.isEmpty()) {
                 removals.add(OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
+            } else if (!removedIndexes.isEmpty()) {
+                pendingRemovals.add(
+                        OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
             }
         }
         order.checkPartitionRemovals(shard, removals);
-        removals.forEach(shard.getWriter()::addOffsetChange);
+        removals.forEach(shard::changeOffsets);
+        pendingRemovals.forEach(shard.getTransactions().getPendingOffsets()::removeSuperseded);
         return response;
     }
 
-    private static boolean hasPartition(@Nullable TopicMetadata topic, int partitionIndex) {
+    static boolean hasPartition(@Nullable TopicMetadata topic, int partitionIndex) {
         return topic != null && partitionIndex >= 0 && partitionIndex < topic.partitionCount();
     }
 }

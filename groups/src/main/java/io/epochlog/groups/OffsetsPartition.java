@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.LeaderListener;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
@@ -37,6 +38,10 @@ final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
         startSession();
     }
 
+    PartitionId getPartitionId() {
+        return leader.getPartitionId();
+    }
+
     boolean hasEnded() {
         return leader.hasEnded();
     }
@@ -50,6 +55,7 @@ final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
     }
 
     void submitRequest(PendingRequest<?> request) {
+        leader.recordCoordinatorRequest();
         if (!leader.isServing()) {
             request.fail(Errors.NOT_COORDINATOR);
         } else if (session != null && session.isLoaded()) {

@@ -1,8 +1,10 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Timer;
 import java.util.ArrayList;
@@ -44,6 +46,9 @@ final class Shard {
     private final OffsetMemory offsetMemory;
     private final OffsetsLogWriter writer;
     private final ActiveGroups activeGroups;
+    private final ShardTables tables;
+    private final ShardTransactions transactions;
+    private final ReleasedOffsets releasedOffsets;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
     private @Nullable Timer expiryTimer;
@@ -57,19 +62,23 @@ final class Shard {
 
     Shard(
             GroupThread thread,
-            int partitionIndex,
+            PartitionId partitionId,
             ShardLog log,
             LiveRecords liveRecords,
             OffsetStore offsets,
+            ShardTables tables,
             long logSizeBytes) {
         this.thread = thread;
         this.loadNanos = thread.getLoop().getMonotonicNanos();
-        this.partitionIndex = partitionIndex;
+        this.partitionIndex = partitionId.index();
         this.liveRecords = liveRecords;
         this.offsets = offsets;
-        this.offsetMemory = new OffsetMemory(thread, partitionIndex, liveRecords, offsets);
-        this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, logSizeBytes);
+        this.tables = tables;
+        this.offsetMemory = new OffsetMemory(thread, partitionId.index(), liveRecords, offsets, tables);
+        this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, tables, logSizeBytes);
         this.activeGroups = new ActiveGroups(thread, this);
+        this.releasedOffsets = new ReleasedOffsets(this, tables.releasedOffsets());
+        this.transactions = new ShardTransactions(thread, this, partitionId, tables);
     }
 
     /** Starts a new session timeout for every member. */
@@ -80,6 +89,7 @@ final class Shard {
         offsets.removeEmptyGroups();
         activeGroups.startGroups();
         activeGroups.recordDeletedOffsets(deletedTopics, /* isLatestDeletion= */ false);
+        transactions.startTasks();
         scheduleExpiry();
         thread.addShard(this);
         thread.getUnloadedGroups().removePartition(partitionIndex);
@@ -91,6 +101,7 @@ final class Shard {
             thread.getUnloadedGroups().addPartition(partitionIndex, listGroups());
             writer.close();
             activeGroups.stopGroups();
+            transactions.stopTasks();
             Objects.requireNonNull(expiryTimer).cancel();
             thread.removeShard(this);
         }
@@ -154,6 +165,28 @@ final class Shard {
         return thread.getCommitTimes();
     }
 
+    /** Applies a commit or a removal that is outside any transaction. */
+    void changeOffsets(OffsetChange change) {
+        transactions.getPendingOffsets().removeSuperseded(change);
+        writer.addOffsetChange(change);
+    }
+
+    GroupThread getThread() {
+        return thread;
+    }
+
+    ReleasedOffsets getReleasedOffsets() {
+        return releasedOffsets;
+    }
+
+    ShardTables getTables() {
+        return tables;
+    }
+
+    ShardTransactions getTransactions() {
+        return transactions;
+    }
+
     TopicCatalog getTopics() {
         return thread.getTopics();
     }
@@ -162,7 +195,7 @@ final class Shard {
         return liveRecords;
     }
 
-    /** Changes go through {@link #getWriter}. */
+    /** Changes go through {@link #changeOffsets}. */
     OffsetStore getOffsets() {
         return offsets;
     }
@@ -232,6 +265,7 @@ final class Shard {
 
     private void removeUnusedGroups() {
         scheduleExpiry();
+        releasedOffsets.removeEndedReleases();
         offsets.removeEmptyGroups();
         for (String groupId : List.copyOf(liveRecords.getGroupIds())) {
             if (!offsets.getGroupIds().contains(groupId)

@@ -87,6 +87,24 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return Objects.requireNonNull(image.findTopic(toUuid(topic.id()))).firstEpoch();
     }
 
+    /** Returns -1 if the partition is unknown or has had no forced election. */
+    int getLastForcedEpoch(PartitionId partitionId) {
+        PartitionState state = image.findPartition(partitionId);
+        return state == null ? -1 : state.lastForcedEpoch();
+    }
+
+    /** Also finds internal topics. */
+    @Nullable
+    String findTopicName(UUID topicId) {
+        Topic topic = image.findTopic(topicId);
+        return topic == null ? null : topic.name();
+    }
+
+    boolean isProtectedBy(String topicName, String groupId) {
+        Topic topic = image.findTopic(topicName);
+        return topic != null && topic.config().protectedGroupIds().contains(groupId);
+    }
+
     int getFeatureVersion() {
         return image.getFeatureVersion();
     }
@@ -130,7 +148,7 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? OffsetGaps.NONE : state.getGaps();
     }
 
-    private static UUID toUuid(Uuid topicId) {
+    static UUID toUuid(Uuid topicId) {
         return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
     }
 

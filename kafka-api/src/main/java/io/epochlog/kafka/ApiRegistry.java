@@ -1,5 +1,6 @@
 package io.epochlog.kafka;
 
+import io.epochlog.kafka.audit.AuditedDecoder;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AccessRules;
@@ -58,7 +59,12 @@ final class ApiRegistry implements Session.FrameDecoder {
         Invariants.checkState(rules.hasRule(apiKey), "apiKey=%s has no entry in AccessRules", apiKey);
         apisByKey.put(
                 apiKey.id,
-                new Api(apiKey.name, apiKey.oldestVersion(), apiKey.latestVersion(false), startMode, decoder));
+                new Api(
+                        apiKey.name,
+                        apiKey.oldestVersion(),
+                        apiKey.latestVersion(false),
+                        startMode,
+                        AuditedDecoder.wrapDecoder(apiKey, decoder)));
         advertisedKeys.add(apiKey);
     }
 
@@ -100,7 +106,8 @@ final class ApiRegistry implements Session.FrameDecoder {
 
     @Override
     public Exchange decodeFrame(Session session, ByteBuffer frame) {
-        int sizeBytes = frame.remaining();
+        int frameBytes = frame.remaining();
+        int sizeBytes = frameBytes;
         if (gate != null && session.getAuthentication().isRawTokenExpected()) {
             byte[] token = Utils.toArray(frame);
             return new Exchange(
@@ -140,7 +147,7 @@ final class ApiRegistry implements Session.FrameDecoder {
             throw new InvalidRequestException("version=" + version + " of " + api.name()
                     + " is outside the supported versions " + api.minVersion() + " to " + api.maxVersion());
         }
-        return new Exchange(
+        Exchange exchange = new Exchange(
                 session,
                 header,
                 sizeBytes,
@@ -148,6 +155,8 @@ final class ApiRegistry implements Session.FrameDecoder {
                 gate == null
                         ? api.decoder().decodeBody(header, frame)
                         : gate.decodeAuthorized(session, header, frame, api.decoder()));
+        exchange.setFrameBytes(frameBytes);
+        return exchange;
     }
 
     private int countEntries(ByteBuffer frame, short headerVersion) {

@@ -9,12 +9,16 @@ import io.epochlog.replication.protocol.FollowerMessage;
 import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.FillerBatches;
+import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.OffsetRange;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.RangeRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,19 +26,22 @@ import org.slf4j.LoggerFactory;
  * A partition's follower in one epoch. It first truncates to the prefix that it shares with the leader (R6, R9), and only
  * then fetches. Confined to the state thread.
  */
-final class Follower implements Role {
+final class Follower extends PrefetchBatch.Target implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final Phase FETCHING = new Fetching();
     private static final long LOG_START_POLL_INTERVAL_MS = 5_000;
 
     private final ReplicationContext context;
     private final FollowerSession session;
-    private final int handle;
+    private int handle;
     private final Replica replica;
     private final PartitionLog log;
     private final PartitionState state;
     private Phase phase;
     private long leaderLogStartOffset;
+
+    /** Null unless this log or the leader's is compacted. */
+    private @Nullable FollowerCompaction compaction;
 
     Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
         this.context = context;
@@ -43,6 +50,7 @@ final class Follower implements Role {
         this.replica = replica;
         this.state = state;
         log = replica.getLog();
+        setWorkingSet(log.listWorkingSet(LogAccess.APPEND));
         phase = createSearch();
     }
 
@@ -54,6 +62,9 @@ final class Follower implements Role {
     @Override
     public void close(int knownEpoch) {
         phase = new Closed();
+        if (compaction != null) {
+            compaction.forgetLeaderState();
+        }
         session.removeFollower(handle, knownEpoch);
     }
 
@@ -67,6 +78,9 @@ final class Follower implements Role {
             lookups.add(new FollowerMessage.EpochLookup(
                     handle, log.getPartitionId(), getEpoch(), search.listLookupEpochs()));
         } else if (phase instanceof Fetching) {
+            if (compaction != null || !log.getCompaction().getState().equals(CompactionState.NONE)) {
+                getOrCreateCompaction().forgetLeaderState();
+            }
             starts.add(new FollowerMessage.FetchStart(handle, log.getPartitionId(), getEpoch(), log.getEndPosition()));
         }
     }
@@ -109,6 +123,13 @@ final class Follower implements Role {
             throw createPhaseError("records");
         }
         DeletionValidator.validateBounds(entry);
+        if (compaction != null && !compaction.hasLeaderState()) {
+            compaction.handleLeaderState(CompactionState.NONE);
+            if (!(phase instanceof Fetching)) {
+                return;
+            }
+        }
+
         for (int index = 0; index < entry.getStartedEpochs().size(); index++) {
             int epoch = entry.getStartedEpochs().get(index);
             if (epoch <= log.getEpochHistory().getLastEpoch() || epoch > getEpoch()) {
@@ -126,6 +147,11 @@ final class Follower implements Role {
                     entry.getAppendTimeMs() > 0
                             ? MedianClock.adaptStampMs(entry.getAppendTimeMs(), log)
                             : context.medianClock().createStampMs(log));
+            // A reassignment has its own throttle, and can involve every broker for days.
+            if (entry.getHighWatermark() > log.getLogEndOffset()
+                    && state.targetReplicas().isEmpty()) {
+                session.getRebuildReporter().recordProgress();
+            }
         }
         advanceHighWatermark(entry);
         leaderLogStartOffset = entry.getLogStartOffset();
@@ -140,6 +166,29 @@ final class Follower implements Role {
             log.advanceHighWatermark(offset);
             log.persistHighWatermark();
         }
+    }
+
+    void handleCompactionState(CompactionState leaderState) {
+        if (phase instanceof Fetching) {
+            getOrCreateCompaction().handleLeaderState(leaderState);
+        }
+    }
+
+    Runnable createCompactionReport(CompactionState ownState) {
+        return session.prepareMessage(new FollowerMessage.CompactionReport(handle, ownState));
+    }
+
+    /** Ends the fetch for a rewrite of the log, and returns the completion callback, which starts the next. */
+    Runnable interruptFetch() {
+        handle = session.replaceHandle(handle, getEpoch());
+        return beginRewrite();
+    }
+
+    private FollowerCompaction getOrCreateCompaction() {
+        if (compaction == null) {
+            compaction = new FollowerCompaction(context, this, log);
+        }
+        return compaction;
     }
 
     /** The leader's log start can arrive before the metadata that allows it. */
@@ -257,7 +306,9 @@ final class Follower implements Role {
             return false;
         }
         ByteBuffer batch = log.readCached(offset, log.getLogEndOffset(), 0);
-        return batch != null && BatchHeader.getBaseOffset(batch, batch.position()) != offset;
+        return batch != null
+                && !FillerBatches.isFiller(batch, batch.position())
+                && BatchHeader.getBaseOffset(batch, batch.position()) != offset;
     }
 
     /**

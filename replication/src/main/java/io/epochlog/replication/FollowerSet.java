@@ -15,12 +15,16 @@ final class FollowerSet {
 
     private final ReplicationContext context;
     private final Map<BrokerIncarnation, FollowerSession> sessions = new LinkedHashMap<>();
+    private final RebuildReporter rebuildReporter;
+    private final WarmUpPeriod warmUp;
     private List<Runnable> electionWaiters = new ArrayList<>();
     /** R11: a broker whose session stays open without partitions, for the readings of its host's clock. */
     private @Nullable BrokerIncarnation clockPeer;
 
     FollowerSet(ReplicationContext context) {
         this.context = context;
+        rebuildReporter = new RebuildReporter(context);
+        warmUp = new WarmUpPeriod(context.clock().getActiveMs());
     }
 
     Follower addFollower(Replica replica, BrokerIncarnation leader, PartitionState state) {
@@ -58,6 +62,12 @@ final class FollowerSet {
     }
 
     void handleTick() {
+        rebuildReporter.handleTick();
+        warmUp.recordTick(
+                context.clock().getActiveMs(), context.runtime().cpuSaturation().isSaturated());
+        if (warmUp.isInProgress()) {
+            sessions.values().forEach(FollowerSession::reportWarmUp);
+        }
         reviewElectionWaiters();
         selectClockPeer();
         for (Iterator<FollowerSession> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
@@ -77,7 +87,8 @@ final class FollowerSet {
     }
 
     private FollowerSession getOrCreateSession(BrokerIncarnation leader) {
-        return sessions.computeIfAbsent(leader, identity -> new FollowerSession(context, identity, sessions::size));
+        return sessions.computeIfAbsent(
+                leader, identity -> new FollowerSession(context, identity, sessions::size, rebuildReporter));
     }
 
     private void selectClockPeer() {

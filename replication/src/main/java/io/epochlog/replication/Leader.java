@@ -9,16 +9,17 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.Invariants;
+import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.GapBatches;
+import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.PartitionLog;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import io.epochlog.storage.cache.Prefetch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +27,13 @@ import org.jspecify.annotations.Nullable;
  * A partition's leader in one epoch. It has the epoch started at the controller (R3), then appends through {@link
  * AppendQueue} and commits what {@link InSyncSet} holds durably (R5). Confined to the state thread.
  */
-final class Leader implements Role, PartitionLeader {
+final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader {
+    static final int COMMIT_PREFETCH_DEPTH = 2;
     /** Metadata usually follows a follower's news within this time, and lets the refusals name the new leader. */
     private static final long FENCING_DELAY_MS = 20;
 
-    private static final long EPOCH_REQUEST_INTERVAL_MS = 1_000;
-    private static final long REPAIR_TIMEOUT_MS = 5_000;
-
     /** A follower whose WAL has no space delays an expiry by at most this, so that it still frees space. */
     private static final long EXPIRY_TIMEOUT_MS = 5_000;
-
-    private static final LeaderListener[] NO_LISTENERS = {};
 
     private final LeaderSet leaderSet;
     private final ReplicationContext context;
@@ -45,14 +42,14 @@ final class Leader implements Role, PartitionLeader {
     private final long epochStartOffset;
     private final InSyncSet isr;
     private final AppendQueue appends;
-    private final Set<LeaderListener> listeners = new ObjectLinkedOpenHashSet<>(4);
+    private final LeaderListeners listeners = new LeaderListeners(this);
+    private final Runnable durabilityListener = this::advanceHighWatermark;
 
-    /** A copy of {@code listeners} to iterate over, or null after a change. */
-    private LeaderListener @Nullable [] listenerSnapshot;
-
-    private int listenerChangeCount;
+    private final ElectionRequests electionRequests;
+    private Object[] appendWorkingSet = {};
     private TopicConfig config = TopicConfig.DEFAULTS;
     private BatchLimits limits = BatchLimits.NONE;
+    private long workNanos;
     private int minInSyncCount;
     private boolean internal;
     private List<Integer> throttledBrokerIds = List.of();
@@ -64,15 +61,14 @@ final class Leader implements Role, PartitionLeader {
 
     private long expiryDeadlineMs;
     private OffsetGaps gaps = OffsetGaps.NONE;
-    private long nextEpochRequestMs;
     private long lastAppendMs;
-    private long repairDeadlineMs = Long.MAX_VALUE;
     private boolean started;
     private boolean epochCommitted;
     private boolean confirmed = true;
     private boolean fenced;
     private boolean ended;
     private boolean watched;
+    private boolean awaitingLocalDisk;
 
     Leader(LeaderSet leaderSet, PartitionLog log, PartitionState state) {
         this.leaderSet = leaderSet;
@@ -84,9 +80,8 @@ final class Leader implements Role, PartitionLeader {
         appends = new AppendQueue(leaderSet, this);
         logStartBarrier = log.getLogEndOffset();
         minLogStartOffset = state.minLogStartOffset();
-        nextEpochRequestMs = context.clock().getActiveMs() + EPOCH_REQUEST_INTERVAL_MS;
         lastAppendMs = context.clock().getActiveMs();
-        log.setDurabilityListener(this::advanceHighWatermark);
+        electionRequests = new ElectionRequests(context, log.getPartitionId(), epoch);
     }
 
     @Override
@@ -158,17 +153,26 @@ final class Leader implements Role, PartitionLeader {
     }
 
     @Override
+    public long findLogAppendTimeMs(long offset) {
+        ByteBuffer batch = usesLogAppendTime() && offset >= log.getLogStartOffset()
+                ? log.readCached(offset, log.getLogEndOffset(), 0)
+                : null;
+        return batch != null && BatchHeader.hasLogAppendTime(batch, 0) ? BatchHeader.getMaxTimestampMs(batch, 0) : -1;
+    }
+
+    @Override
+    public void recordCoordinatorRequest() {
+        workNanos += LoadReporter.COORDINATOR_REQUEST_NANOS;
+    }
+
+    @Override
     public void addListener(LeaderListener listener) {
-        listeners.add(listener);
-        listenerSnapshot = null;
-        listenerChangeCount++;
+        listeners.addListener(listener);
     }
 
     @Override
     public void removeListener(LeaderListener listener) {
-        listeners.remove(listener);
-        listenerSnapshot = null;
-        listenerChangeCount++;
+        listeners.removeListener(listener);
     }
 
     @Override
@@ -183,12 +187,26 @@ final class Leader implements Role, PartitionLeader {
 
     @Override
     public void appendInPlace(ByteBuffer batch, long connectionId, AppendCallback callback) {
+        Prefetch.loadObjects(appendWorkingSet);
         if (!appends.appendIfReady(batch, callback)) {
             appends.submitBatch(
                     ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining()),
                     connectionId,
                     callback);
         }
+        startWatching();
+    }
+
+    @Override
+    public void appendIfAdmitted(
+            ByteBuffer batch, long connectionId, BooleanSupplier admission, AppendCallback callback) {
+        appends.submitBatch(batch, connectionId, admission, callback);
+        startWatching();
+    }
+
+    @Override
+    public void appendMarker(long producerId, int producerEpoch, boolean committed, AppendCallback callback) {
+        appends.appendMarker(producerId, producerEpoch, committed, callback);
         startWatching();
     }
 
@@ -227,24 +245,15 @@ final class Leader implements Role, PartitionLeader {
 
     @Override
     public void requestNextEpoch() {
-        long nowMs = context.clock().getActiveMs();
-        if (epochCommitted && !ended && nowMs >= nextEpochRequestMs) {
-            nextEpochRequestMs = nowMs + EPOCH_REQUEST_INTERVAL_MS;
-            context.proposals().sendOnce(new PartitionProposal.IncrementEpoch(getPartitionId(), epoch));
+        if (epochCommitted && !ended) {
+            electionRequests.requestNextEpoch();
         }
     }
 
     @Override
     public void reportUnreadableLog() {
-        long nowMs = context.clock().getActiveMs();
-        if (nowMs - REPAIR_TIMEOUT_MS > repairDeadlineMs) {
-            // The reports stopped before the deadline, so that damage was repaired.
-            repairDeadlineMs = Long.MAX_VALUE;
-        }
-        repairDeadlineMs = Math.min(repairDeadlineMs, nowMs + REPAIR_TIMEOUT_MS);
-        if (!ended && nowMs >= repairDeadlineMs) {
-            repairDeadlineMs = Long.MAX_VALUE;
-            context.proposals().sendOnce(new PartitionProposal.HandOver(getPartitionId(), epoch, false));
+        if (!ended) {
+            electionRequests.reportUnreadableLog();
         }
     }
 
@@ -254,7 +263,7 @@ final class Leader implements Role, PartitionLeader {
             log.advanceLogStart(offset);
             logStartBarrier = log.getHighWatermark();
             isr.announceBounds();
-            notifyListeners(LeaderListener::handleLogStartChange);
+            listeners.notifyListeners(LeaderListener::handleLogStartChange);
         }
     }
 
@@ -291,6 +300,9 @@ final class Leader implements Role, PartitionLeader {
         if (!started && state.isEpochStarted()) {
             startEpoch(Objects.requireNonNull(state.lastStart()));
         }
+        if (started) {
+            leaderSet.getCompaction().reviewLeader(this, state);
+        }
         reviewTimeouts();
         appends.processWaiting();
     }
@@ -308,6 +320,10 @@ final class Leader implements Role, PartitionLeader {
             isr.close();
             interruptRequests();
         }
+    }
+
+    boolean usesLogAppendTime() {
+        return limits.usesLogAppendTime();
     }
 
     boolean isStarted() {
@@ -342,6 +358,10 @@ final class Leader implements Role, PartitionLeader {
         return !(mayUseDiskReserve()
                 ? context.store().isReserveExhausted()
                 : context.store().isDiskFull());
+    }
+
+    void reportFullDisk() {
+        electionRequests.reportFullDisk();
     }
 
     boolean isUnderReplicated() {
@@ -409,14 +429,40 @@ final class Leader implements Role, PartitionLeader {
         return context.clock().getActiveMs() - lastAppendMs;
     }
 
+    /** Returns the estimated CPU time of this leadership since the previous call. */
+    long takeWorkNanos() {
+        long takenNanos = workNanos;
+        workNanos = 0;
+        return takenNanos;
+    }
+
     void handleAppend(int sizeBytes, long nowMs) {
         lastAppendMs = nowMs;
+        workNanos += LoadReporter.estimateAppendNanos(sizeBytes);
         isr.announceAppend(sizeBytes, nowMs);
     }
 
     FollowerProgress attachFollower(BrokerIncarnation follower, Subscription subscription) {
+        FollowerProgress progress = isr.attachFollower(follower, subscription);
+        handleSubscriptionChange();
+        return progress;
+    }
+
+    List<Subscription> listSubscriptions() {
+        return isr.listSubscriptions();
+    }
+
+    void handleSubscriptionChange() {
         startWatching();
-        return isr.attachFollower(follower, subscription);
+        setWorkingSet(listWorkingSet(LogAccess.COMMIT));
+        appendWorkingSet = listWorkingSet(LogAccess.APPEND).toArray();
+    }
+
+    /** Loads what the next commit notifies. */
+    @Override
+    void prefetchReferences(int depth) {
+        appends.prefetchAcknowledgement(depth);
+        listeners.prefetchListeners(depth);
     }
 
     void handleFollowerProgress(FollowerProgress follower) {
@@ -467,11 +513,12 @@ final class Leader implements Role, PartitionLeader {
 
     /** Most leaders of a busy broker are watched only for their latest appends, and their ISR needs no review. */
     void handleTick(long nowMs) {
+        Prefetch.loadObjects(appendWorkingSet);
         // The controller does not fail a broker whose WAL has no space, and its producers may send only retries.
         if (!ended
                 && context.store().isDiskFull()
                 && context.store().getWalStallMs() >= context.settings().stallTimeoutMs() / 2) {
-            appends.requestHandOver();
+            reportFullDisk();
         }
         if (!ended && epochCommitted && isr.isSteady(nowMs) && hasEnoughReplicas()) {
             reviewRequests();
@@ -486,7 +533,7 @@ final class Leader implements Role, PartitionLeader {
             return;
         }
         if (started) {
-            isr.reviewMembers(minInSyncCount, leaderSet.isOverloaded());
+            isr.reviewMembers(minInSyncCount, leaderSet.isOverloaded(), leaderSet.getRemovalLog());
             isr.reviewCutLinks(leaderSet::hasSession);
             advanceHighWatermark();
         } else {
@@ -532,6 +579,16 @@ final class Leader implements Role, PartitionLeader {
                 : new LogPosition(Math.max(0, consumerEpoch), 0);
     }
 
+    private List<Object> listWorkingSet(LogAccess access) {
+        List<Object> objects = new ArrayList<>(log.listWorkingSet(access));
+        if (access == LogAccess.COMMIT) {
+            objects.add(listeners);
+        }
+        isr.addWorkingSet(objects);
+        appends.addWorkingSet(objects, access);
+        return objects;
+    }
+
     /** R3: the history entry follows the committed StartEpoch, and precedes every write. */
     private void startEpoch(LineageEntry start) {
         LogPosition expectedEnd = new LogPosition(start.parentEpoch(), start.startOffset());
@@ -562,7 +619,15 @@ final class Leader implements Role, PartitionLeader {
     }
 
     private void advanceHighWatermark() {
-        long commitOffset = ended ? -1 : isr.computeCommitOffset();
+        if (ended) {
+            return;
+        }
+        // The local write usually completes before the followers', and then need not visit the partition.
+        if (awaitingLocalDisk != isr.isLocalDiskBehind()) {
+            awaitingLocalDisk = !awaitingLocalDisk;
+            log.setDurabilityListener(awaitingLocalDisk ? durabilityListener : null);
+        }
+        long commitOffset = isr.computeCommitOffset();
         if (commitOffset < 0 || (epochCommitted && commitOffset <= log.getHighWatermark())) {
             return;
         }
@@ -581,7 +646,7 @@ final class Leader implements Role, PartitionLeader {
                     AppendResult.Status.NOT_ENOUGH_REPLICAS, AppendResult.Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
         }
         appends.acknowledgeCommitted();
-        notifyListeners(LeaderListener::handleCommit);
+        listeners.notifyListeners(LeaderListener::handleCommit);
     }
 
     /** R10: a leader serves while the controller or its whole ISR confirms it. */
@@ -595,19 +660,7 @@ final class Leader implements Role, PartitionLeader {
 
     private void interruptRequests() {
         appends.failAll(AppendResult.Status.NOT_LEADER, AppendResult.Status.NOT_LEADER);
-        notifyListeners(LeaderListener::handleInterruption);
-    }
-
-    private void notifyListeners(BiConsumer<LeaderListener, PartitionLeader> event) {
-        if (listenerSnapshot == null) {
-            listenerSnapshot = listeners.toArray(NO_LISTENERS);
-        }
-        int changeCount = listenerChangeCount;
-        for (LeaderListener listener : listenerSnapshot) {
-            if (listenerChangeCount == changeCount || listeners.contains(listener)) {
-                event.accept(listener, this);
-            }
-        }
+        listeners.notifyListeners(LeaderListener::handleInterruption);
     }
 
     private void setWatched(boolean newWatched) {

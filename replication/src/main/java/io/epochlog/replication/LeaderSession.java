@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -206,6 +207,10 @@ final class LeaderSession {
         }
     }
 
+    void sendMessage(LeaderMessage message) {
+        connection.sendMessage(LeaderMessage.CODEC, message);
+    }
+
     void handleTick() {
         long nowMs = context.clock().getActiveMs();
         if (nowMs - lastContactMs > context.settings().stallTimeoutMs()) {
@@ -247,6 +252,14 @@ final class LeaderSession {
         }
     }
 
+    private void handleCompactionReport(FollowerMessage.CompactionReport report) {
+        Subscription subscription = subscriptions.get(report.handle());
+        if (subscription != null && report.state().isWellFormed()) {
+            subscription.setReportedCleanedOffset(report.state().cleanedOffset());
+            leaderSet.getCompaction().handleReport(subscription.getLeader(), report.state());
+        }
+    }
+
     private void handleDeparture(Departure departure) {
         Subscription subscription = subscriptions.get(departure.handle());
         if (subscription != null) {
@@ -263,18 +276,21 @@ final class LeaderSession {
         Leader leader = leaderSet.findLeader(lookup.partitionId());
         if (leader != null && leader.getEpoch() == lookup.leaderEpoch() && leader.isStarted()) {
 
-            PartitionLog log = leader.getLog();
-            List<LogPosition> epochEnds = lookup.epochs().stream()
-                    .map(epoch -> log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
-                    .toList();
-            response.getAnswers().add(new EpochAnswer(lookup.handle(), epochEnds));
-            requestResponse();
+            answerLookup(leader.getLog(), lookup);
         } else if (leader == null || leader.getEpoch() <= lookup.leaderEpoch()) {
             waitingLookups.put(lookup.partitionId(), lookup);
             if (leader != null) {
                 leader.handleFollowerEpoch(lookup.leaderEpoch());
             }
         }
+    }
+
+    private void answerLookup(PartitionLog log, EpochLookup lookup) {
+        List<LogPosition> epochEnds = lookup.epochs().stream()
+                .map(epoch -> log.getEpochHistory().findEpochEnd(epoch, log.getLogEndOffset()))
+                .toList();
+        response.getAnswers().add(new EpochAnswer(lookup.handle(), epochEnds));
+        requestResponse();
     }
 
     /** Runs on arrival: a waiting lookup is answered inside a metadata update, where an exception stops the broker. */
@@ -286,9 +302,12 @@ final class LeaderSession {
 
     private void handleStart(FetchStart start) {
         Leader leader = leaderSet.findLeader(start.partitionId());
-        if (leader == null || leader.getEpoch() != start.leaderEpoch() || !leader.isStarted()) {
-            return;
+        if (leader != null && leader.getEpoch() == start.leaderEpoch() && leader.isStarted()) {
+            addSubscription(leader, start);
         }
+    }
+
+    private void addSubscription(Leader leader, FetchStart start) {
         if (subscriptions.containsKey(start.handle()) || !Subscription.isPrefix(start.position(), leader.getLog())) {
             throw new MalformedDataException("start=" + start + " repeats a handle or diverges from the leader's log");
         }
@@ -314,7 +333,15 @@ final class LeaderSession {
                 && getUnacknowledgedMs(lastContactMs) <= context.settings().stallTimeoutMs() / 2) {
             lastQueuedProgressMs = lastContactMs;
         }
-        while (sentPositions.hasPositionWithin(responseCount)) {
+        if (sentPositions.hasPositionWithin(responseCount)) {
+            context.metrics()
+                    .replicateStage
+                    .recordNanos(TimeUnit.MILLISECONDS.toNanos(lastContactMs - sentPositions.getOldestSentMs()));
+        }
+        for (int prefetchedCount = 0; sentPositions.hasPositionWithin(responseCount); prefetchedCount--) {
+            if (prefetchedCount == 0) {
+                prefetchedCount = sentPositions.prefetchLeaders(responseCount, leaderSet.getPrefetchBatch());
+            }
             lastAcknowledgementMs = lastContactMs;
             sentPositions.acknowledgeOldest(lastContactMs);
         }
@@ -347,6 +374,10 @@ final class LeaderSession {
                 session.clockExchange.handleReading(reading);
             } else if (session != null && message instanceof FollowerMessage.Receiving) {
                 session.recordReceiving();
+            } else if (session != null && message instanceof FollowerMessage.WarmingUp) {
+                session.joinGate.recordWarmUp(session.context.clock().getActiveMs());
+            } else if (session != null && message instanceof FollowerMessage.CompactionReport report) {
+                session.handleCompactionReport(report);
             } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation)) {
                 openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation));
             } else {

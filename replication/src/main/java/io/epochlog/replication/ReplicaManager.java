@@ -4,6 +4,9 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.retention.RetentionRequest;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.PeerConnection;
@@ -11,7 +14,9 @@ import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.storage.LogStore;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,8 @@ public final class ReplicaManager implements LocalReplicas {
     private final ReplicationMetrics metrics;
     private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
     private final PlannedLosses plannedLosses;
+    private final Participants transactionParticipants;
+    private final RetentionChannel retentionChannel;
     private @Nullable ReplicaSet replicas;
     /** Whether this broker has leaderships, and neither the controller nor the ISR of any confirms it. */
     private boolean unconfirmed;
@@ -51,6 +58,9 @@ public final class ReplicaManager implements LocalReplicas {
         plannedLosses = new PlannedLosses(runtime.loop());
         controller.addMetadataListener(update -> runIfServing(set -> set.applyUpdate(update)));
         runtime.network().listen(PeerService.REPLICATION, this::acceptFollower);
+        retentionChannel = new RetentionChannel(runtime, controller, this::listBounds);
+        transactionParticipants = new Participants(runtime, controller, this::findLeader);
+        leadershipListeners.add(transactionParticipants::handleLeadership);
         runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
             clock.handleTick();
             medianClock.updateMedian();
@@ -60,8 +70,10 @@ public final class ReplicaManager implements LocalReplicas {
         runtime.loop()
                 .repeatEveryMs(
                         settings.retentionIntervalMs(),
-                        () -> runIfServing(
-                                set -> set.getLeaders().getRetention().runRound()));
+                        () -> runIfServing(set -> {
+                            set.getLeaders().getRetention().runRound();
+                            set.getLeaders().getCompaction().runRound();
+                        }));
         registerGauge(
                 "leader_partitions",
                 "Partitions that this broker leads.",
@@ -120,6 +132,7 @@ public final class ReplicaManager implements LocalReplicas {
                         medianClock,
                         proposals,
                         plannedLosses,
+                        retentionChannel,
                         metrics),
                 leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));
         replicas.applyImage(controller.getImage());
@@ -152,6 +165,11 @@ public final class ReplicaManager implements LocalReplicas {
     }
 
     @Override
+    public boolean hasLeadership() {
+        return replicas != null && replicas.getLeaders().hasLeader();
+    }
+
+    @Override
     public boolean isIsolated() {
         if (replicas == null || replicas.getContext().isConfirmedByController()) {
             return false;
@@ -180,6 +198,28 @@ public final class ReplicaManager implements LocalReplicas {
         } else {
             replicas.getFollowers().awaitElections(task);
         }
+    }
+
+    @Override
+    public Participants getTransactionParticipants() {
+        return transactionParticipants;
+    }
+
+    @Override
+    public RetentionChannel getRetentionChannel() {
+        return retentionChannel;
+    }
+
+    private Map<PartitionId, Long> listBounds(RetentionRequest.Bound bound) {
+        Map<PartitionId, Long> offsets = new LinkedHashMap<>();
+        runIfServing(set -> set.getLeaders()
+                .forEachLeader(leader -> offsets.put(
+                        leader.getPartitionId(),
+                        bound == RetentionRequest.Bound.LOG_START
+                                ? leader.getLog().getLogStartOffset()
+                                : leader.getLog().getHighWatermark())));
+        offsets.values().removeIf(offset -> offset == 0);
+        return offsets;
     }
 
     private void reviewConfirmation() {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +67,9 @@ final class ReplicaSet {
                     applyPartition(image, put.partitionId());
                 }
             } else if (record instanceof MetadataRecord.PutTopic put) {
-                Topic topic = image.findTopic(put.topicId());
-                if (topic != null && update.previousImage().findTopic(topic.id()) != null) {
-                    applyTopic(image, topic);
-                }
+                applySettings(update, put.topicId());
+            } else if (record instanceof MetadataRecord.SetClusterSettings) {
+                image.getTopics().forEach(topic -> applySettings(update, topic.id()));
             } else if (record instanceof MetadataRecord.PutBroker put) {
                 changedBrokerIds.add(put.broker().identity().brokerId());
             } else if (record instanceof MetadataRecord.RemoveTopic
@@ -109,6 +109,13 @@ final class ReplicaSet {
         if (callback != null && replicas.values().stream().noneMatch(Replica::isRewriting)) {
             closeCallback = null;
             callback.run();
+        }
+    }
+
+    private void applySettings(MetadataUpdate update, UUID topicId) {
+        Topic topic = update.image().findTopic(topicId);
+        if (topic != null && update.previousImage().findTopic(topicId) != null) {
+            applyTopic(update.image(), topic);
         }
     }
 

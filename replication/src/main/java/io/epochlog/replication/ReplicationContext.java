@@ -5,6 +5,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
@@ -21,6 +22,7 @@ record ReplicationContext(
         MedianClock medianClock,
         ProposalSender proposals,
         PlannedLosses plannedLosses,
+        RetentionChannel retentionChannel,
         ReplicationMetrics metrics) {
     EventLoop getLoop() {
         return runtime.loop();

@@ -18,7 +18,10 @@ public final class FeatureVersion {
     /** The formats of release 0.3.0. */
     public static final int V3 = 3;
 
-    public static final int LATEST = V3;
+    /** Transactions, key compaction, quotas, cluster-wide defaults, protected groups and several listeners. */
+    public static final int V4 = 4;
+
+    public static final int LATEST = V4;
 
     private FeatureVersion() {}
 }

@@ -40,7 +40,10 @@ public final class Campaign {
             "storage_quarantines_total",
             "storage_adopted_bytes_total",
             "storage_discarded_bytes_total",
+            "storage_compaction_removed_bytes_total",
             "group_compactions_total",
+            "transaction_timeouts_total",
+            "transaction_orphans_total",
             CONSUMER_DIVERGENCES);
 
     private final AtomicLong nextSeed;

@@ -34,7 +34,11 @@ record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int s
         boolean finalizesUpgrade = firstVersion && random.nextInt(3) > 0;
         int minPartitionCount = random.nextInt(40) == 0 ? 16 : 1;
         if (!firstVersion && random.nextInt(4) == 0) {
-            return new StorageVariant(FeatureVersion.V2, random.nextBoolean(), segmentBytes, minPartitionCount);
+            return new StorageVariant(
+                    random.nextInt(FeatureVersion.V2, FeatureVersion.LATEST),
+                    random.nextBoolean(),
+                    segmentBytes,
+                    minPartitionCount);
         }
         return new StorageVariant(
                 firstVersion ? FeatureVersion.V1 : FeatureVersion.LATEST,

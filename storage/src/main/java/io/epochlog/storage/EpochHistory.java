@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.Invariants;
+import io.epochlog.storage.log.EpochList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,14 @@ public final class EpochHistory {
         return index == 0 ? -1 : entries.get(index - 1).epoch();
     }
 
+    /** Returns whether a log with this history and {@code logEndOffset} can be truncated to {@code position}. */
+    public boolean containsPosition(LogPosition position, long logEndOffset) {
+        LogPosition epochEnd = findEpochEnd(position.epoch(), logEndOffset);
+        return epochEnd.epoch() == position.epoch()
+                && position.offset() <= epochEnd.offset()
+                && findEpochAt(position.offset()) >= position.epoch();
+    }
+
     public void addEntry(EpochEntry entry) {
         Invariants.checkState(
                 entry.epoch() > getLastEpoch()
@@ -84,13 +93,13 @@ public final class EpochHistory {
     }
 
     /** {@code newEntries} must be in ascending order. */
-    void replaceEntries(List<EpochEntry> newEntries) {
+    public void replaceEntries(List<EpochEntry> newEntries) {
         entries = EpochList.copyOf(newEntries);
         lastEpoch = entries.isEmpty() ? -1 : entries.getLast().epoch();
     }
 
     /** Removes the entries that start below {@code offset}, except for the last {@code keptCount} of them, which is positive. */
-    void pruneEntriesBelow(long offset, int keptCount) {
+    public void pruneEntriesBelow(long offset, int keptCount) {
         int removedCount = entries.countPrefix(entry -> entry.startOffset() < offset) - keptCount;
         if (removedCount > 0 && entries.get(removedCount).startOffset() > 0) {
             entries = entries.subList(removedCount, entries.size());

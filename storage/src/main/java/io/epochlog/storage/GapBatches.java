@@ -36,9 +36,11 @@ public final class GapBatches {
         return Math.toIntExact(Math.ceilDiv(offsetCount, Integer.MAX_VALUE) * BatchHeader.SIZE_BYTES);
     }
 
-    /** No producer can append a batch without records. */
+    /** No producer can append a batch without records, and those that compaction leaves have a producer or are fillers. */
     public static boolean isGapBatch(ByteBuffer buffer, int position) {
-        return BatchHeader.getRecordCount(buffer, position) == 0;
+        return BatchHeader.getRecordCount(buffer, position) == 0
+                && BatchHeader.getProducerId(buffer, position) == BatchHeader.NO_PRODUCER_ID
+                && !FillerBatches.isFiller(buffer, position);
     }
 
     /** Returns the part of {@code batches} before the first gap batch. */

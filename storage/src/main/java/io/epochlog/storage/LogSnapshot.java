@@ -1,6 +1,10 @@
 package io.epochlog.storage;
 
 import io.epochlog.runtime.codec.Since;
+import io.epochlog.storage.producer.DroppedTimestamps;
+import io.epochlog.storage.producer.ProducerBlocks;
+import io.epochlog.storage.producer.ProducerRun;
+import io.epochlog.storage.producer.ProducerSnapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,26 +30,26 @@ public record LogSnapshot(
         this(offset, history, producerState, null, null);
     }
 
-    LogSnapshot withProducers(ProducerRun run) {
+    public LogSnapshot withProducers(ProducerRun run) {
         ByteBuffer content = run.content();
         return content != null
                 ? new LogSnapshot(offset, history, content, null, droppedTimestamps)
                 : new LogSnapshot(offset, history, EMPTY.producerState, run, droppedTimestamps);
     }
 
-    LogSnapshot markEntriesOmitted() {
+    public LogSnapshot markEntriesOmitted() {
         return droppedTimestamps == null
                 ? this
                 : new LogSnapshot(offset, history, producerState, producerFile, droppedTimestamps.markEntriesOmitted());
     }
 
-    LogSnapshot markProducersLost(long wallClockMs) {
+    public LogSnapshot markProducersLost(long wallClockMs) {
         DroppedTimestamps timestamps =
                 droppedTimestamps != null ? droppedTimestamps : DroppedTimestamps.deriveFromAppendTime(wallClockMs);
         return new LogSnapshot(offset, history, producerState, producerFile, timestamps.markProducersLost(wallClockMs));
     }
 
-    ProducerSnapshot toProducerSnapshot() {
+    public ProducerSnapshot toProducerSnapshot() {
         ProducerSnapshot producers = producerFile == null
                 ? ProducerSnapshot.createInMemory(offset, producerState)
                 : ProducerSnapshot.createFrom(offset, List.of(producerFile));

@@ -14,9 +14,9 @@ public record SnapshotCopy(
         @Nullable LogSnapshot snapshot,
         boolean lost,
         @Since(3) boolean uncorrectable) {
-    static final SnapshotCopy UNAVAILABLE = new SnapshotCopy(null, false);
-    static final SnapshotCopy LOST = new SnapshotCopy(null, true);
-    static final SnapshotCopy UNCORRECTABLE = new SnapshotCopy(null, true, true);
+    public static final SnapshotCopy UNAVAILABLE = new SnapshotCopy(null, false);
+    public static final SnapshotCopy LOST = new SnapshotCopy(null, true);
+    public static final SnapshotCopy UNCORRECTABLE = new SnapshotCopy(null, true, true);
 
     public SnapshotCopy(@Nullable LogSnapshot snapshot, boolean lost) {
         this(snapshot, lost, false);

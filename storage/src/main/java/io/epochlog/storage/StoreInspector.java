@@ -4,6 +4,13 @@ import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.recovery.StoreLoader;
+import io.epochlog.storage.segment.SegmentReader;
+import io.epochlog.storage.wal.WalEntry;
+import io.epochlog.storage.wal.WalFrames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -166,6 +173,8 @@ public final class StoreInspector {
                         type,
                         install.partitionId(),
                         "offset=" + install.snapshot().offset());
+            case WalEntry.SetCompaction change ->
+                new WalRecord(type, change.partitionId(), change.state().toString());
             case WalEntry.DeleteLog delete -> new WalRecord(type, delete.partitionId(), "");
             case WalEntry.MarkDamaged mark -> new WalRecord(type, mark.partitionId(), "");
             case WalEntry.RaiseFeatureVersion raise ->

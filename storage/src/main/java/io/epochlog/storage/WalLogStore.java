@@ -6,7 +6,31 @@ import io.epochlog.metadata.WalPosition;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.storage.compaction.Compactor;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.file.DiskThreads;
+import io.epochlog.storage.log.AppendStallTracker;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.PendingRead;
+import io.epochlog.storage.log.StorageMetrics;
+import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.log.StoreState;
+import io.epochlog.storage.log.WalPartitionLog;
 import io.epochlog.storage.maintenance.ActiveFiles;
+import io.epochlog.storage.maintenance.CheckpointSchedule;
+import io.epochlog.storage.maintenance.Checkpointer;
+import io.epochlog.storage.maintenance.DirectoryMonitor;
+import io.epochlog.storage.maintenance.LocalRepairSource;
+import io.epochlog.storage.maintenance.LostSegmentMonitor;
+import io.epochlog.storage.maintenance.MissingSegmentSearch;
+import io.epochlog.storage.maintenance.Scrubber;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.recovery.StartupVerifier;
+import io.epochlog.storage.recovery.StoreRecovery;
+import io.epochlog.storage.recovery.VerificationMarker;
+import io.epochlog.storage.wal.WalEntry;
+import io.epochlog.storage.wal.WalWriter;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -30,6 +54,7 @@ public final class WalLogStore implements LogStore {
     private final StoreJournal journal;
     private final StoreState state;
     private final WalWriter wal;
+    private final Compactor compactor;
     private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
     private final AppendStallTracker stallTracker = new AppendStallTracker();
     private final StartupVerifier verifier;
@@ -50,6 +75,9 @@ public final class WalLogStore implements LogStore {
         verifier = new StartupVerifier(context, journal, verifiedTimes);
         directoryMonitor = new DirectoryMonitor(context, journal, () -> this.identity);
         state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
+        compactor = new Compactor(context, journal, this::getOrCreateLog);
+        journal.setCompactionObserver(compactor::reviewLog);
+        state.getLogs().forEach(compactor::reviewLog);
     }
 
     /**
@@ -60,11 +88,13 @@ public final class WalLogStore implements LogStore {
      */
     public static WalLogStore open(NodeRuntime runtime, StorageSettings settings) throws IOException {
         long startMs = runtime.loop().getMonotonicMs();
+
         DirectoryIdentity identity = DataDirectory.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
                 runtime.loop(),
                 runtime.batchingDelay(),
+                runtime.cpuSaturation(),
                 runtime.disk(),
                 settings,
                 new DiskThreads(runtime, settings, metrics),
@@ -258,6 +288,11 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public long getUsableDiskBytes() {
+        return journal.getDiskSpace().getUsableBytes();
+    }
+
+    @Override
     public boolean isDiskFull() {
         return journal.getDiskSpace().isDiskFull();
     }
@@ -309,6 +344,10 @@ public final class WalLogStore implements LogStore {
     }
 
     private void registerGauges(Metrics metrics) {
+        metrics.registerGauge(
+                "storage_compaction_pending_logs",
+                "Logs whose compaction pass is due or running",
+                compactor::countPendingLogs);
         metrics.registerGauge(
                 "storage_disk_usable_bytes", "Free space after the last write", journal.getDiskSpace()::getUsableBytes);
         metrics.registerGauge(

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.producer.DroppedTimestamps;
+import io.epochlog.storage.producer.ProducerBlocks;
+import io.epochlog.storage.segment.SegmentChunks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;

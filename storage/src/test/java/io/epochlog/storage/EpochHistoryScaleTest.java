@@ -3,8 +3,12 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.manifest.Checkpoint;
+import io.epochlog.storage.manifest.LogImage;
 import io.epochlog.storage.manifest.ManifestReader;
 import io.epochlog.storage.manifest.ManifestWriter;
+import io.epochlog.storage.recovery.IdentityFiles;
+import io.epochlog.storage.segment.StoredLog;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

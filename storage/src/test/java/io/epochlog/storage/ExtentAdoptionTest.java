@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.maintenance.DirectoryMonitor;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.recovery.QuarantineWriter;
+import io.epochlog.storage.recovery.VerificationMarker;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,6 +44,7 @@ class ExtentTest {
             1,
             4,
             8,
+            24,
             0,
             50,
             new AdoptionSettings(5_000, 50));

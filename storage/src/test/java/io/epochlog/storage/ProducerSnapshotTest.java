@@ -3,6 +3,13 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.producer.ProducerEntry;
+import io.epochlog.storage.producer.ProducerFiles;
+import io.epochlog.storage.producer.ProducerIdRanges;
+import io.epochlog.storage.producer.ProducerRun;
+import io.epochlog.storage.producer.StoredProducers;
+import io.epochlog.storage.segment.SegmentReader;
+import io.epochlog.storage.segment.StoredLog;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +57,20 @@ class ProducerSnapshotTest {
                 .as("continuity of sequences that span all runs")
                 .isTrue();
         assertProducers(fixture, 30_000, 7);
+    }
+
+    @Test
+    void snapshotBelowTheLogStartCountsItsLostProducers() {
+        StoreFixture fixture = StoreFixture.startStore(1);
+        appendProducers(fixture, 100);
+        deleteRecords(fixture);
+        fixture.evictCache();
+        fixture.listFiles(".producers").forEach(path -> fixture.disk.flipBit(path, 200));
+
+        fixture.<LogSnapshot>awaitResult(
+                callback -> fixture.getLog().createSnapshotBelowStart(50, () -> false, callback));
+
+        assertThat(fixture.getCount("producer_state_losses")).isOne();
     }
 
     @Test

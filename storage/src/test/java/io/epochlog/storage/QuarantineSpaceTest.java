@@ -3,6 +3,9 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.recovery.QuarantineSpace;
+import io.epochlog.storage.recovery.QuarantineWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -6,6 +6,8 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.segment.ChunkSalvage;
+import io.epochlog.storage.segment.SegmentChunks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

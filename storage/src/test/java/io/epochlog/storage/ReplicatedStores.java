@@ -78,13 +78,17 @@ final class ReplicatedStores {
     void restartStore(int index) {
         boolean wasReachable = unreachableIndexes.add(index);
         getStore(index).restartAfterPowerLoss();
+        startRepairs(index);
+        if (wasReachable) {
+            unreachableIndexes.remove(index);
+        }
+    }
+
+    void startRepairs(int index) {
         getStore(index)
                 .store
                 .startRepairs(
                         new Peers(index), scrubSettings, getStore(index).node.getMetrics());
-        if (wasReachable) {
-            unreachableIndexes.remove(index);
-        }
     }
 
     /** A position in a file. */

@@ -40,6 +40,23 @@ class ClientCommandTest {
 
     private final StockClients clients = CLUSTER.getClients();
 
+    @ParameterizedTest
+    @ValueSource(strings = {"request.timeout.ms=20000", "default.api.timeout.ms=4900"})
+    @Tag("long")
+    void acceptsEitherClientTimeoutAlone(String setting, @TempDir Path directory) throws Exception {
+        String option = "--command-config=" + Files.writeString(directory.resolve("client.properties"), setting);
+        String topic = setting.replace('=', '-');
+
+        CLUSTER.runCommandInJvm("topic", "create", topic, option).assertSuccess();
+        CLUSTER.createCommand("produce", topic, option).setInput("a\n").run().assertSuccess();
+        assertThat(CLUSTER.runCommand("consume", topic, "--from-beginning", "--max-messages", "1", option)
+                        .assertSuccess()
+                        .getLines())
+                .containsExactly("a");
+        CLUSTER.getCluster().waitUntilHealthy();
+        CLUSTER.runCommandInJvm("cluster", "health", option).assertSuccess();
+    }
+
     @Test
     @Tag("long")
     void createsListsDescribesAndDeletesTopic() throws Exception {
@@ -65,8 +82,8 @@ class ClientCommandTest {
         CLUSTER.runCommand("topic", "delete", "orders").assertSuccess();
         CLUSTER.runCommand("topic", "describe", "orders").assertFailure("topic 'orders' does not exist");
         CLUSTER.runCommand("produce", "orders").assertFailure("topic 'orders' does not exist");
-        CLUSTER.runCommand("topic", "create", "orders", "--replication-factor", "2")
-                .assertFailure("3");
+        CLUSTER.runCommand("topic", "create", "orders", "--replication-factor", "4")
+                .assertFailure("3 are available");
     }
 
     @Test

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
             "0:identical",
             "1:unreachable",
             "2:invalid arguments",
-            "3:incomplete: no difference, but a replica could not be read or lacks committed records, or no controller answered",
+            "3:incomplete: no difference, but a replica could not be read, lacks committed records or is being compacted, or no controller answered",
             "4:different"
         })
 public final class ClusterVerifyCommand implements Callable<Integer> {

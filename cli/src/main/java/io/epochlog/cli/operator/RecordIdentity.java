@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param contentHash 128 bits over the key, value and headers
  * @param producerPosition the producer epoch in the upper half, and the sequence in the lower
  */
-record RecordIdentity(long producerId, UUID contentHash, long producerPosition, long timestampMs) {
+record RecordIdentity(
+        long producerId, UUID contentHash, long producerPosition, long timestampMs, boolean transactional) {
     /** The controller allocates no producer ID from here on. */
     private static final long FIRST_RESTORE_PRODUCER_ID = 1L << 62;
 
@@ -41,7 +42,8 @@ record RecordIdentity(long producerId, UUID contentHash, long producerPosition, 
                     batch.producerId(),
                     new UUID(hash.getLong(), hash.getLong()),
                     ((long) batch.producerEpoch() << Integer.SIZE) + record.sequence(),
-                    record.timestamp()));
+                    record.timestamp(),
+                    batch.isTransactional()));
         }
         return identities;
     }

@@ -5,6 +5,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
@@ -51,6 +52,8 @@ final class RestorePlan {
         RETRIED,
         /** An operator had deleted it before the election. */
         DELETED,
+        /** Its transaction was aborted, or no file holds its commit marker. */
+        UNCOMMITTED,
         /** No forced election removed it, a second copy may have been deleted, or an equal record was restored from a file that is not available. */
         UNCERTAIN
     }
@@ -59,7 +62,15 @@ final class RestorePlan {
     RestorePlan(PartitionQuarantine quarantine, RestoreTarget target, boolean includesUncertain) {
         this.quarantine = quarantine;
         this.target = target;
-        List<RemovedBatch> batches = quarantine.listBatches();
+        // An aborted batch is no copy of an equal committed one, so it is not compared.
+        List<RemovedBatch> batches = new ArrayList<>();
+        for (RemovedBatch batch : quarantine.listBatches()) {
+            if (batch.outcome() == RemovedBatch.Outcome.COMMITTED) {
+                batches.add(batch);
+            } else {
+                recordCounts.merge(Status.UNCOMMITTED, (long) batch.recordCount(), Long::sum);
+            }
+        }
         scanLog(batches);
         // Producers' batches newest first, so that a retry is known before its original. Batches that a further
         // election

@@ -32,7 +32,10 @@ final class RetryIndex {
     /** Adds a record that is older than all others, and returns its copies, which include any retry among those. */
     RecordCopies addOriginal(RecordIdentity record) {
         RecordCopies copies = copiesBySequence.get(new SequenceKey(record));
-        if (copies == null) {
+        if (copies == null && record.transactional()) {
+            // A transactional producer never renumbers: an equal record in a later epoch is another one.
+            copies = new RecordCopies();
+        } else if (copies == null) {
             // A renumbered record is the retry of only one original, even if several are equal.
             Map.Entry<Long, RecordCopies> renumbered = getProducerPositions(record)
                     .tailMap(record.getNextEpochPosition(), true)

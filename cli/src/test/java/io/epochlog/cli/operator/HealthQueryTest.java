@@ -61,7 +61,7 @@ class HealthQueryTest {
                                 List.of()))));
             case OperatorResponse.Failure(String message)
             when message.contains("DescribeControllers") ->
-                new OperatorResponse.Controllers(9, List.of(9), List.of(), List.of());
+                new OperatorResponse.Controllers(9, List.of(9), List.of(), List.of(), false);
             default -> response;
         };
     }

@@ -42,6 +42,11 @@ final class InMemoryCluster implements OperatorTransport {
         long startOffset;
         long highWatermark = 3_000;
         long endOffset = 3_000;
+
+        /** The answer for ranges that start below {@code compactionPoint}. */
+        OperatorResponse compactedAnswer;
+
+        long compactionPoint;
     }
 
     InMemoryCluster() {
@@ -95,7 +100,7 @@ final class InMemoryCluster implements OperatorTransport {
                         new LogPosition(log.history.getLast().epoch(), log.endOffset),
                         42)));
             case OperatorRequest.DescribeControllers _ ->
-                new OperatorResponse.Controllers(100, List.of(100), List.of(), diskFullBrokerIds);
+                new OperatorResponse.Controllers(100, List.of(100), List.of(), diskFullBrokerIds, false);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.ChecksumRange range -> computeChecksum(log, range);
@@ -108,6 +113,9 @@ final class InMemoryCluster implements OperatorTransport {
         checksumHook.run();
         if (range.startOffset() < log.startOffset || range.endOffset() > log.highWatermark) {
             return new OperatorResponse.RangeUnavailable(log.startOffset, log.highWatermark);
+        }
+        if (range.startOffset() < log.compactionPoint) {
+            return log.compactedAnswer;
         }
         int index = (int) range.startOffset() / OFFSETS_PER_BATCH;
         long sizeBytes = 0;

@@ -16,6 +16,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
+import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.runtime.FeatureVersion;
@@ -47,6 +48,9 @@ public final class ControllerClient implements ControllerChannel {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
     private static final long DRAIN_REQUEST_TIMEOUT_MS = 60_000;
     private static final long WARNING_INTERVAL_MS = 10_000;
+
+    /** A burst of requests raises the batching delay of a quiet broker by less. */
+    private static final long BUSY_DELAY_MS = 5;
 
     private final NodeRuntime runtime;
     private final Map<Integer, Endpoint> controllers;
@@ -175,10 +179,25 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void sendFollowerReport(FollowerReport report) {
+        sendAdvisory(new BrokerMessage.ReportFollowers(report), FeatureVersion.V2);
+    }
+
+    @Override
+    public void reportRebuild() {
+        sendAdvisory(new BrokerMessage.Rebuilding(), FeatureVersion.V4);
+    }
+
+    @Override
+    public void sendLoadReport(LoadReport report) {
+        sendAdvisory(new BrokerMessage.ReportLoad(report), FeatureVersion.V4);
+    }
+
+    /** Sends a message that has no answer, if the controller has {@code firstVersion}. */
+    private void sendAdvisory(BrokerMessage message, int firstVersion) {
         if (identity != null
                 && getImage().getFeatureVersion() >= FeatureVersion.V2
-                && !links.isActiveBelowVersion(FeatureVersion.V2)) {
-            links.sendToActive(new BrokerMessage.ReportFollowers(report));
+                && !links.isActiveBelowVersion(firstVersion)) {
+            links.sendToActive(message);
         }
     }
 
@@ -289,12 +308,18 @@ public final class ControllerClient implements ControllerChannel {
                     diskStatus.getDurableWalPosition(),
                     diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull()));
-            if (runtime.batchingDelay().isAtMaximum() && !links.isActiveBelowVersion(FeatureVersion.V2)) {
-                links.sendToActive(new BrokerMessage.Saturated());
-            }
+            reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
                     processId, sequence, links.getStatedIncarnation(), profile, attempt.report()));
+        }
+    }
+
+    private void reportLoad() {
+        if (runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated()) {
+            sendAdvisory(new BrokerMessage.Saturated(), FeatureVersion.V2);
+        } else if (runtime.batchingDelay().getFetchDelayMs() >= BUSY_DELAY_MS) {
+            sendAdvisory(new BrokerMessage.Busy(), FeatureVersion.V4);
         }
     }
 

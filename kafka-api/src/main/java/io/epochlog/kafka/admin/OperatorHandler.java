@@ -1,5 +1,6 @@
 package io.epochlog.kafka.admin;
 
+import io.epochlog.kafka.audit.AuditLog;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
@@ -9,6 +10,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
+import io.epochlog.kafka.session.UsageSampler;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.OffsetGaps;
@@ -17,6 +19,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.PartitionLog;
 import java.io.IOException;
@@ -26,36 +29,43 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the {@link OperatorProtocol}. Only decoding happens off the state thread. */
 public final class OperatorHandler implements RequestDecoder {
-    private static final Logger LOG = LoggerFactory.getLogger(OperatorHandler.class);
+
     private static final int ELECTION_TIMEOUT_MS = 15_000;
 
     /** For each replica of a request that names several, so that the response does not grow with their age. */
     private static final int MAX_LISTED_EPOCHS = 64;
 
     private final BrokerContext context;
+    private final UsageSampler usageSampler;
 
-    public OperatorHandler(BrokerContext context) {
+    public OperatorHandler(BrokerContext context, UsageSampler usageSampler) {
+        this.usageSampler = usageSampler;
         this.context = context;
     }
 
     @Override
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
         OperatorRequest request = OperatorProtocol.REQUEST_CODEC.decode(body);
+        int responseVersion = OperatorProtocol.negotiateVersion(header.clientId());
         return exchange -> handleRequest(
-                request, exchange, response -> exchange.sendBytes(OperatorProtocol.RESPONSE_CODEC.encode(response)));
+                request,
+                exchange,
+                response -> exchange.sendBytes(OperatorProtocol.encodeResponse(response, responseVersion)));
     }
 
     private void handleRequest(OperatorRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {
         switch (request) {
             case OperatorRequest.DescribeCluster _ ->
-                context.refresher().refreshImage(imageCurrent -> callback.accept(describeCluster(imageCurrent)));
+                context.refresher()
+                        .refreshImage(imageCurrent -> callback.accept(describeCluster(
+                                imageCurrent,
+                                exchange.getSession().getListener().name())));
             case OperatorRequest.DescribeTopic(String name) ->
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeTopic(name, imageCurrent)));
             case OperatorRequest.DescribeReplicas(List<PartitionId> partitionIds) ->
@@ -70,6 +80,7 @@ public final class OperatorHandler implements RequestDecoder {
             case OperatorRequest.ListSlowBrokers _ ->
                 callback.accept(new OperatorResponse.SlowBrokers(
                         context.controller().getImage().listSlowBrokerIds()));
+            case OperatorRequest.DescribeUsage _ -> callback.accept(usageSampler.createReport());
             case OperatorRequest.ListQuarantineFiles _ ->
                 context.store()
                         .getQuarantine()
@@ -84,6 +95,17 @@ public final class OperatorHandler implements RequestDecoder {
                                 position,
                                 range -> callback.accept(new OperatorResponse.QuarantineBytes(range)),
                                 failure -> callback.accept(describeReadFailure(failure)));
+            case OperatorRequest.PreviewSettings preview ->
+                context.refresher()
+                        .refreshImage(_ -> callback.accept(new SettingsPreview(context, preview).listDeletions()));
+            case OperatorRequest.SetProtection _
+            when context.getImage().getFeatureVersion() < FeatureVersion.V4 ->
+                callback.accept(new OperatorResponse.Failure(
+                        "a protected group needs featureVersion=4; run `epochlog cluster finalize-upgrade`"));
+            case OperatorRequest.SetProtection(UUID topicId, String groupId, boolean enabled) ->
+                forwardRequest(new ControllerRequest.SetProtection(topicId, groupId, enabled), exchange, callback);
+            case OperatorRequest.ReleaseOffsets release ->
+                context.refresher().refreshImage(_ -> releaseOffsets(release, callback));
             case OperatorRequest.ChecksumRange range ->
                 new RangeChecksummer(context, range, callback).readNextBatches();
             case OperatorRequest.DeclareLost(BrokerIncarnation broker) ->
@@ -110,11 +132,14 @@ public final class OperatorHandler implements RequestDecoder {
         }
     }
 
-    private OperatorResponse describeCluster(boolean imageCurrent) {
+    /** Gives each broker the endpoint of the caller's listener, if it has that. */
+    private OperatorResponse describeCluster(boolean imageCurrent, String listenerName) {
         MetadataImage image = context.getImage();
         return new OperatorResponse.Cluster(
                 imageCurrent,
-                List.copyOf(image.getBrokers()),
+                image.getBrokers().stream()
+                        .map(broker -> broker.withProfile(broker.profile().selectListener(listenerName)))
+                        .toList(),
                 image.getTopics().stream().map(Topic::name).sorted().toList());
     }
 
@@ -124,7 +149,8 @@ public final class OperatorHandler implements RequestDecoder {
                         status.activeControllerId(),
                         status.controllers().keySet().stream().sorted().toList(),
                         status.failedControllerIds(),
-                        status.diskFullBrokerIds())
+                        status.diskFullBrokerIds(),
+                        status.balancingLoad())
                 : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message());
     }
 
@@ -134,6 +160,23 @@ public final class OperatorHandler implements RequestDecoder {
                 ? new OperatorResponse.Failure(
                         ApiError.reportUnknownTopic(name, imageCurrent).message())
                 : new OperatorResponse.TopicState(topic);
+    }
+
+    private void releaseOffsets(OperatorRequest.ReleaseOffsets request, Consumer<OperatorResponse> callback) {
+        Topic topic = context.getImage().findTopic(request.topicId());
+        if (topic == null || !topic.config().protectedGroupIds().contains(request.groupId())) {
+            callback.accept(new OperatorResponse.Failure("the group does not protect topicId=" + request.topicId()));
+            return;
+        }
+        Map<PartitionId, Long> offsets = new TreeMap<>();
+        request.offsetsByPartition()
+                .forEach((index, offset) -> offsets.put(new PartitionId(topic.id(), index), offset));
+        context.retentionChannel()
+                .requestRelease(
+                        request.groupId(),
+                        offsets,
+                        false,
+                        reply -> callback.accept(new OperatorResponse.ReleasedOffsets(reply.offsets())));
     }
 
     private boolean isWritable(PartitionId partitionId) {
@@ -181,11 +224,23 @@ public final class OperatorHandler implements RequestDecoder {
     }
 
     /** These requests can give up or move data, so each is logged. */
-    private void forwardRequest(ControllerRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {
-        LOG.warn(
-                "operator at {} requested {}",
-                exchange.getSession().getClientAddress().getHostAddress(),
-                request);
+    private void forwardRequest(ControllerRequest request, Exchange exchange, Consumer<OperatorResponse> responder) {
+        String action = request.getClass().getSimpleName();
+        Topic topic = switch (request) {
+            case ControllerRequest.ForceElection election ->
+                context.getImage().findTopic(election.partitionId().topicId());
+            case ControllerRequest.SetProtection protection ->
+                context.getImage().findTopic(protection.topicId());
+            default -> null;
+        };
+        AuditLog.logRequest(exchange, action, List.of((topic == null ? "" : "topic=" + topic.name() + " ") + request));
+        Consumer<OperatorResponse> callback = response -> {
+            AuditLog.logResult(
+                    exchange,
+                    action,
+                    response instanceof OperatorResponse.Failure failure ? failure.message() : "success");
+            responder.accept(response);
+        };
         new ChangeForwarder(exchange, ELECTION_TIMEOUT_MS)
                 .sendChange(
                         request,

@@ -176,7 +176,7 @@ public final class TopicAdminHandler {
                 validateOnly);
     }
 
-    private static void setCreationResult(
+    private void setCreationResult(
             CreatableTopicResult result, ControllerRequest.CreateTopic creation, ControllerReply reply) {
         if (reply instanceof ControllerReply.Failure failure) {
             ApiError error = ApiError.convertFailure(failure);
@@ -187,8 +187,9 @@ public final class TopicAdminHandler {
         result.setTopicId(creation.validateOnly() ? Uuid.ZERO_UUID : KafkaIds.toKafkaUuid(created.topicId()))
                 .setNumPartitions(created.partitionCount())
                 .setReplicationFactor((short) created.replicationFactor());
-        for (DescribeConfigsResourceResult config :
-                DescribeConfigsHandler.describeTopicConfig(new TopicConfig(creation.settings()))) {
+        for (DescribeConfigsResourceResult config : DescribeConfigsHandler.describeTopicConfig(TopicConfig.DEFAULTS
+                .withDefaults(context.getImage().getClusterSettings())
+                .mergeSettings(creation.settings(), List.of()))) {
             result.configs()
                     .add(new CreatableTopicConfigs()
                             .setName(config.name())

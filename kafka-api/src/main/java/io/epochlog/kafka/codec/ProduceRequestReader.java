@@ -7,14 +7,20 @@ public final class ProduceRequestReader extends RequestReader {
     static final short FIRST_FLEXIBLE_VERSION = 9;
 
     private ByteBuffer buffer = ByteBuffer.allocate(0);
-    private boolean transactional;
+    private int transactionalIdPosition;
+    private int transactionalIdLength;
     private short acks;
     private int timeoutMs;
     private int batchPosition;
     private int batchBytes;
 
     public boolean isTransactional() {
-        return transactional;
+        return transactionalIdLength >= 0;
+    }
+
+    /** Requires {@link #isTransactional}. */
+    public String getTransactionalId() {
+        return input.getUtf8Text(transactionalIdPosition, transactionalIdLength);
     }
 
     public short getAcks() {
@@ -34,8 +40,8 @@ public final class ProduceRequestReader extends RequestReader {
     void readRequestFields(ByteBuffer body) {
         buffer = body;
         input.setFlexible(version >= FIRST_FLEXIBLE_VERSION);
-        int transactionalIdLength = input.readStringLength();
-        transactional = transactionalIdLength >= 0;
+        transactionalIdLength = input.readStringLength();
+        transactionalIdPosition = input.getPosition();
         input.skipBytes(Math.max(0, transactionalIdLength));
         acks = input.readShort();
         timeoutMs = input.readInt();

@@ -70,7 +70,14 @@ public final class OffsetLookupHandler {
                         partition.currentLeaderEpoch(),
                         onError,
                         leader -> findOffset(
-                                exchange.getSession().getDiskReads(), leader, partition.timestamp(), onError, onFound));
+                                exchange.getSession().getDiskReads(),
+                                leader,
+                                partition.timestamp(),
+                                onError,
+                                request.isolationLevel() == 0
+                                        ? onFound
+                                        : found -> limitToStableOffset(
+                                                leader, partition.timestamp(), found, onError, onFound)));
             }
         }
         barrier.completePart();
@@ -195,6 +202,32 @@ public final class OffsetLookupHandler {
             onFound.accept(createAbsentOffset()); // There is no tiered storage.
         } else {
             onError.accept(Errors.UNSUPPORTED_VERSION);
+        }
+    }
+
+    /** Turns a result into that for {@code read_committed}. */
+    private static void limitToStableOffset(
+            PartitionLeader leader,
+            long timestamp,
+            TimestampLookup.Found found,
+            Consumer<Errors> onError,
+            Consumer<TimestampLookup.Found> onFound) {
+        if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
+            onFound.accept(found);
+        } else if (!leader.getLog().getTransactions().isComplete()) {
+            onError.accept(Errors.OFFSET_NOT_AVAILABLE);
+        } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+            long offset = leader.getLastStableOffset();
+            onFound.accept(
+                    offset == found.offset()
+                            ? found
+                            : new TimestampLookup.Found(
+                                    offset,
+                                    -1,
+                                    leader.getLog().getEpochHistory().findEpochAt(offset)));
+        } else {
+            onFound.accept(found.offset() < leader.getLastStableOffset() ? found : createAbsentOffset());
         }
     }
 

@@ -39,8 +39,8 @@ final class BrokerListing {
      */
     List<BrokerState> listBrokers(MetadataImage image, Session session) {
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
-        boolean keepsFailed =
-                session.isLibrdkafkaClient() && session.getConsumerState().getFetchState() != null;
+        boolean keepsFailed = session.getLibrary().isLibrdkafkaClient()
+                && session.getConsumerState().getFetchState() != null;
         List<BrokerState> brokers = image.getBrokers().stream()
                 .filter(broker -> broker.live() || noneLive || (keepsFailed && hasFailedRecently(broker)))
                 .toList();
@@ -79,7 +79,8 @@ final class BrokerListing {
     private void disconnectUninformedClients(MetadataImage image) {
         long liveCount = image.getBrokers().stream().filter(BrokerState::live).count();
         for (Session session : sessions.listSessions()) {
-            if (session.isJavaClient() && session.getMetadataRequestState().getListedBrokerCount() <= liveCount / 2) {
+            if (session.getLibrary().isJavaClient()
+                    && session.getMetadataRequestState().getListedBrokerCount() <= liveCount / 2) {
                 session.closeAfterRequests();
             }
         }

@@ -34,7 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Metadata and DescribeCluster. Topics are never created automatically, and one is reported as unknown only from an image
+ * Metadata and DescribeCluster. A topic is reported as unknown only from an image
  * that the controller confirmed after the request arrived. Confined to the state thread.
  */
 public final class MetadataHandler {
@@ -96,7 +96,14 @@ public final class MetadataHandler {
                 || requiresConfirmedIds(request)
                 || request.topics().stream()
                         .anyMatch(topic -> KafkaIds.findTopic(image, topic.name(), topic.topicId()) == null)) {
-            context.refresher().refreshImage(responder);
+            context.refresher().refreshImage(imageCurrent -> {
+                if (imageCurrent) {
+                    new AutomaticTopicCreator(context)
+                            .createMissingTopics(exchange, request, () -> responder.accept(true));
+                } else {
+                    responder.accept(false);
+                }
+            });
         } else {
             responder.accept(false);
         }
@@ -115,7 +122,11 @@ public final class MetadataHandler {
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image, exchange.getSession()));
         if (request.endpointType() != EndpointType.BROKER.id()) {
-            exchange.sendResponse(response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+            Errors error = request.endpointType() == EndpointType.CONTROLLER.id()
+                    ? Errors.MISMATCHED_ENDPOINT_TYPE
+                    : Errors.UNSUPPORTED_ENDPOINT_TYPE;
+            exchange.sendResponse(new DescribeClusterResponseData()
+                    .setErrorCode(error.code())
                     .setErrorMessage("only brokers speak the Kafka protocol; use bootstrap.servers"));
             return;
         }
@@ -124,8 +135,9 @@ public final class MetadataHandler {
                     new AuthorizedOperations(context, exchange.getSession()).computeClusterBits());
         }
         for (BrokerState broker : image.getBrokers()) {
-            if (broker.live() || request.includeFencedBrokers()) {
-                Endpoint endpoint = broker.profile().kafkaEndpoint();
+            Endpoint endpoint = broker.profile()
+                    .findKafkaEndpoint(exchange.getSession().getListener().name());
+            if (endpoint != null && (broker.live() || request.includeFencedBrokers())) {
                 response.brokers()
                         .add(new DescribeClusterBroker()
                                 .setBrokerId(broker.identity().brokerId())
@@ -145,7 +157,11 @@ public final class MetadataHandler {
         List<BrokerState> brokers = brokerListing.listBrokers(image, session);
         omittedBrokers.recordResponse(session, image, brokers);
         for (BrokerState broker : brokers) {
-            Endpoint endpoint = broker.profile().kafkaEndpoint();
+            Endpoint endpoint =
+                    broker.profile().findKafkaEndpoint(session.getListener().name());
+            if (endpoint == null) {
+                continue;
+            }
             response.brokers()
                     .add(new MetadataResponseBroker()
                             .setNodeId(broker.identity().brokerId())
@@ -166,9 +182,9 @@ public final class MetadataHandler {
         } else {
             error = imageCurrent ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE;
         }
-        String name = requested.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES ? "" : requested.name();
+        String name = requested.topicId().equals(Uuid.ZERO_UUID) ? requested.name() : null;
         return new MetadataResponseTopic()
-                .setName(name)
+                .setName(name == null && version < FIRST_VERSION_WITH_NULL_NAMES ? "" : name)
                 .setTopicId(requested.topicId())
                 .setErrorCode(error.code());
     }
@@ -180,7 +196,7 @@ public final class MetadataHandler {
      */
     private int chooseAdminBroker(MetadataImage image, Session session) {
         BrokerState self = image.findBroker(context.runtime().nodeId());
-        if (self != null && self.live() && session.isJavaClient()) {
+        if (self != null && self.live() && session.getLibrary().isJavaClient()) {
             return self.identity().brokerId();
         }
         return image.getBrokers().stream()

@@ -39,7 +39,7 @@ public final class OmittedBrokers {
     }
 
     void recordResponse(Session session, MetadataImage image, List<BrokerState> listedBrokers) {
-        if (!session.isLibrdkafkaClient()) {
+        if (!session.getLibrary().isLibrdkafkaClient()) {
             return;
         }
         ClientKey key = new ClientKey(session);
@@ -72,7 +72,7 @@ public final class OmittedBrokers {
      */
     public boolean checkListing(Session session, MetadataImage image) {
         ClientKey key = new ClientKey(session);
-        Omission omission = session.isLibrdkafkaClient() ? findOmission(key) : null;
+        Omission omission = session.getLibrary().isLibrdkafkaClient() ? findOmission(key) : null;
         Topic offsetsTopic = image.findTopic(Topic.OFFSETS_TOPIC_NAME);
         if (omission == null || offsetsTopic == null) {
             return false;

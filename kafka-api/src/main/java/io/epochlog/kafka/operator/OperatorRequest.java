@@ -6,6 +6,8 @@ import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A request of the {@link OperatorProtocol}. Any of them can be answered with {@link OperatorResponse.Failure}. */
 public sealed interface OperatorRequest {
@@ -24,7 +26,7 @@ public sealed interface OperatorRequest {
     /**
      * Checksums whole committed batches of the receiving broker's replica, from the one that contains {@code startOffset}
      * to the one that reaches {@code endOffset} or {@code maxBytes}. Identical replicas give identical answers: {@code
-     * Checksum}, or {@code RangeUnavailable}.
+     * Checksum}, or {@code RangeUnavailable}. A compacted range is answered with {@code RecordChecksum} or {@code Compacting}.
      */
     @WireTag(4)
     record ChecksumRange(PartitionId partitionId, long startOffset, long endOffset, int maxBytes)
@@ -85,4 +87,22 @@ public sealed interface OperatorRequest {
     /** Answered with {@code ClusterVersion}. */
     @WireTag(300)
     record DescribeFeatureVersion() implements OperatorRequest {}
+
+    /** Asks what a change of a topic's settings, or with null of the defaults, would delete. Answered with {@code Deletions}. */
+    @WireTag(440)
+    record PreviewSettings(@Nullable String topicName, Map<String, String> settings, List<String> resetKeys)
+            implements OperatorRequest {}
+
+    /** R11. Answered with {@code Success}. */
+    @WireTag(441)
+    record SetProtection(UUID topicId, String groupId, boolean enabled) implements OperatorRequest {}
+
+    /** R11: raises a protected group's released offsets where it has committed that far. Answered with {@code ReleasedOffsets}. */
+    @WireTag(442)
+    record ReleaseOffsets(UUID topicId, String groupId, Map<Integer, Long> offsetsByPartition)
+            implements OperatorRequest {}
+
+    /** Asks for the receiver's {@link OperatorResponse.Usage}. */
+    @WireTag(460)
+    record DescribeUsage() implements OperatorRequest {}
 }

@@ -4,8 +4,10 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.storage.QuarantineDirectory;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +15,10 @@ import java.util.Map;
 public sealed interface OperatorResponse {
     @WireTag(1)
     record Success() implements OperatorResponse {}
+
+    /** Another response, encoded in {@code version}. {@link OperatorProtocol#decodeResponse} unwraps it. */
+    @WireTag(301)
+    record Versioned(int version, ByteBuffer body) implements OperatorResponse {}
 
     /** {@code message} names the cause, for the user. */
     @WireTag(2)
@@ -49,12 +55,30 @@ public sealed interface OperatorResponse {
     /** {@code failedIds} are those of {@code controllerIds} that the active controller does not count in its quorum. */
     @WireTag(40)
     record Controllers(
-            int activeId, List<Integer> controllerIds, List<Integer> failedIds, List<Integer> diskFullBrokerIds)
+            int activeId,
+            List<Integer> controllerIds,
+            List<Integer> failedIds,
+            List<Integer> diskFullBrokerIds,
+            @Since(4) boolean balancingLoad)
             implements OperatorResponse {}
 
     /** The checksum of the batches up to {@code endOffset}, headers included. */
     @WireTag(6)
     record Checksum(long endOffset, long sizeBytes, long checksum) implements OperatorResponse {}
+
+    /**
+     * T22: the checksum of the records up to {@code endOffset}, for a range that starts below the replica's compaction {@code point} and
+     * ends at most there. It is comparable only with one for the same {@code point} and {@code horizon}.
+     */
+    @WireTag(403)
+    @Since(4)
+    record RecordChecksum(long point, long horizon, long endOffset, long recordCount, long sizeBytes, long checksum)
+            implements OperatorResponse {}
+
+    /** The range starts below {@code point}, up to which the replica has yet to complete a compaction pass. */
+    @WireTag(404)
+    @Since(4)
+    record Compacting(long point) implements OperatorResponse {}
 
     /** The range is not, or no longer, readable between the replica's log start and its high watermark. */
     @WireTag(7)
@@ -67,4 +91,16 @@ public sealed interface OperatorResponse {
     /** The feature version in the broker's image. */
     @WireTag(300)
     record ClusterVersion(int featureVersion) implements OperatorResponse {}
+
+    /** By topic name, how many records of the partitions that the broker leads would expire, or become subject to compaction. */
+    @WireTag(440)
+    record Deletions(Map<String, Long> recordCounts) implements OperatorResponse {}
+
+    @WireTag(442)
+    record ReleasedOffsets(Map<PartitionId, Long> offsets) implements OperatorResponse {}
+
+    /** A broker's load since the previous report, with amounts per second. {@code produceP99Ms} is -1 without Produce requests. */
+    @WireTag(460)
+    record Usage(long usableDiskBytes, long produceP99Ms, List<ClientUsage> busiestClients)
+            implements OperatorResponse {}
 }

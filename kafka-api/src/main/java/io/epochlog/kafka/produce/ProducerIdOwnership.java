@@ -32,7 +32,7 @@ final class ProducerIdOwnership {
         if (highBits == 0 || highBits > HIGH_VALUE_COUNT) {
             return true;
         }
-        String principal = authentication.findPrincipal();
+        String principal = authentication.findAuthenticatedPrincipal();
         return principal == null || (producerId & TAG_MASK) == computeTag(principal);
     }
 

@@ -38,12 +38,9 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** CreateAcls, DescribeAcls and DeleteAcls. Every change is logged. Confined to the state thread. */
+/** CreateAcls, DescribeAcls and DeleteAcls. Confined to the state thread. */
 public final class AclHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(AclHandler.class);
     private static final int MAX_NAME_LENGTH = 512;
     private static final int MAX_ACLS_PER_CONTROLLER_REQUEST = 1_000;
     /** Filters times stored ACLs that one DeleteAcls request may compare on the state thread. */
@@ -161,11 +158,6 @@ public final class AclHandler {
             int startIndex = index;
             int endIndex = Math.min(acls.size(), index + MAX_ACLS_PER_CONTROLLER_REQUEST);
             List<Acl> chunk = List.copyOf(acls.subList(startIndex, endIndex));
-            LOG.info(
-                    "{} {} {}",
-                    exchange.getSession().getAuthentication().findPrincipal(),
-                    present ? "adds" : "removes",
-                    chunk.stream().map(AclHandler::convertAcl).toList());
             barrier.addPart();
             forwarder.sendChange(new ControllerRequest.AlterAcls(chunk, present), reply -> {
                 if (reply instanceof ControllerReply.Failure failure) {
@@ -205,8 +197,11 @@ public final class AclHandler {
         PatternType patternType = PatternType.fromCode(creation.resourcePatternType());
         AclOperation operation = AclOperation.fromCode(creation.operation());
         AclPermissionType permission = AclPermissionType.fromCode(creation.permissionType());
-        if (type != ResourceType.TOPIC && type != ResourceType.GROUP && type != ResourceType.CLUSTER) {
-            return "resourceType=" + type + " is not TOPIC, GROUP or CLUSTER";
+        if (type != ResourceType.TOPIC
+                && type != ResourceType.GROUP
+                && type != ResourceType.CLUSTER
+                && type != ResourceType.TRANSACTIONAL_ID) {
+            return "resourceType=" + type + " is not TOPIC, GROUP, TRANSACTIONAL_ID or CLUSTER";
         }
         if (!patternType.isSpecific()) {
             return "patternType=" + patternType + " is not LITERAL or PREFIXED";

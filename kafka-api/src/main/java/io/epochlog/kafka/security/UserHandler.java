@@ -34,15 +34,12 @@ import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData.
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * AlterUserScramCredentials and DescribeUserScramCredentials. The changes of one user are atomic, and logged without the
  * verifiers. Confined to the state thread.
  */
 public final class UserHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(UserHandler.class);
     private static final int MAX_SALT_BYTES = 128;
     /** A user that is created while anybody can connect would survive the switch to authentication. */
     private static final ApiError SECURITY_DISABLED = new ApiError(
@@ -88,12 +85,6 @@ public final class UserHandler {
                     return;
                 }
                 ControllerRequest.AlterUser alteration = createAlteration(userName, change);
-                LOG.info(
-                        "{} changes user={}: sets {}, removes {}",
-                        exchange.getSession().getAuthentication().findPrincipal(),
-                        userName,
-                        alteration.verifiers().keySet(),
-                        alteration.removedMechanisms());
                 forwarder.forwardChange(alteration, barrier, errorHandler);
             });
             barrier.completePart();

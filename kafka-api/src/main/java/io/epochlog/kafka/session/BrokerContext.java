@@ -7,6 +7,8 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.storage.LogStore;
@@ -20,6 +22,8 @@ public record BrokerContext(
         LogStore store,
         ImageRefresher refresher,
         LeaderResolver leaders,
+        Participants participants,
+        RetentionChannel retentionChannel,
         MemoryBudget budget,
         RefusalLog refusals,
         RequestLatencies latencies,

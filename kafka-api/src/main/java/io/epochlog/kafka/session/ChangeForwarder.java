@@ -68,8 +68,8 @@ public final class ChangeForwarder {
      * repeat none. Such a request is executed if the connection stays open. Java repeats it, and librdkafka uses one connection.
      */
     private boolean canAwaitDisconnect(List<Change> changes) {
-        return !session.isJavaClient()
-                && !session.isLibrdkafkaClient()
+        return !session.getLibrary().isJavaClient()
+                && !session.getLibrary().isLibrdkafkaClient()
                 && !overridesSameClient
                 && changes.stream()
                         .map(Change::request)
@@ -85,7 +85,7 @@ public final class ChangeForwarder {
      * ignores a refusal, and disconnects after a timeout. Other clients send it to the broker that Metadata names.
      */
     private boolean mayBeAiokafkaDeletion() {
-        return !session.isLibraryIdentified() && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
+        return !session.getLibrary().isLibraryIdentified() && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
     }
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
@@ -147,7 +147,7 @@ public final class ChangeForwarder {
     private void completeChange(Change change, ControllerReply reply) {
         conflicting |= isConflict(reply);
         // The Java client repeats every request after a disconnect, but only some after an error.
-        if (conflicting && session.isJavaClient()) {
+        if (conflicting && session.getLibrary().isJavaClient()) {
             session.closeConnection();
         }
         change.callback().accept(reply);
@@ -156,7 +156,7 @@ public final class ChangeForwarder {
         }
         // The admin client of kafka-python is synchronous. After a close it discards the response, and does not
         // reconnect.
-        if (session.isKafkaPython()) {
+        if (session.getLibrary().isKafkaPython()) {
             session.renewInitialImageIndex();
         } else if (conflicting) {
             session.closeConnection();

@@ -31,7 +31,7 @@ public final class SessionGroupClient implements GroupClient {
 
     @Override
     public void confirmRequest(Consumer<Boolean> callback) {
-        if (session.isJavaClient()) {
+        if (session.getLibrary().isJavaClient()) {
             reconnectRequired = true;
             callback.accept(false);
             return;
@@ -47,7 +47,9 @@ public final class SessionGroupClient implements GroupClient {
 
     @Override
     public boolean mergesListings() {
-        return session.isJavaClient() || session.isSaramaClient() || session.isKafkaPython();
+        return session.getLibrary().isJavaClient()
+                || session.getLibrary().isSaramaClient()
+                || session.getLibrary().isKafkaPython();
     }
 
     /** Call when a request arrives while no other is unanswered. */

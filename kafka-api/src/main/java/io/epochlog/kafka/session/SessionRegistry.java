@@ -5,7 +5,6 @@ import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -16,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** What all connections of a broker share: the response queue, the pool of exchanges and the memory limits. Confined to the state thread. */
 public final class SessionRegistry {
     private static final long AVAILABILITY_CHECK_INTERVAL_MS = 100;
-    private static final int MAX_IDLE_EXCHANGES = 16_384;
+    private static final int MAX_IDLE_EXCHANGES = 4096;
 
     private final LocalReplicas replicas;
+    private final StarvationCheck starvationCheck;
     private final MemoryAccount appends;
     private final MemoryAccount requests;
     private final MemoryBudget budget;
@@ -28,9 +28,13 @@ public final class SessionRegistry {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Session> producers = new LinkedHashSet<>();
 
-    private final ArrayDeque<Exchange> idleExchanges = new ArrayDeque<>();
     private final ResponseQueue responseQueue;
     private final VersionProbeFilter probeFilter;
+    private final FloodControl floodControl;
+    private final QuotaMeters quotaMeters;
+    private final UsageSampler usageSampler;
+    private @Nullable Exchange idleExchange;
+    private int idleExchangeCount;
     private long lastConnectionId;
 
     private boolean producersPaused;
@@ -39,14 +43,19 @@ public final class SessionRegistry {
 
     public SessionRegistry(BrokerContext context, LocalReplicas replicas) {
         this.replicas = replicas;
+        starvationCheck = new StarvationCheck(context, replicas);
         refusals = context.refusals();
+        quotaMeters = new QuotaMeters(context);
+        usageSampler = new UsageSampler(context, sessions);
         appends = context.budget().appends();
         requests = context.budget().requests();
         budget = context.budget();
         NodeRuntime runtime = context.runtime();
-        responseQueue = new ResponseQueue(runtime.loop());
+        responseQueue = new ResponseQueue(runtime.loop(), runtime.batchingDelay());
         probeFilter = new VersionProbeFilter(runtime.loop());
         Metrics metrics = runtime.metrics();
+        floodControl = new FloodControl(
+                runtime.batchingDelay(), metrics, runtime.loop().getMonotonicMs());
         metrics.registerGauge(
                 "kafka_response_queue_length", "Connections that wait to be sent a response", responseQueue::getLength);
         metrics.registerGauge(
@@ -67,7 +76,7 @@ public final class SessionRegistry {
 
     /** R2 and R10: a broker that is unregistered or isolated answers nothing, so that clients turn to another. One that only may be deposed still answers the operator. */
     boolean isAcceptingRequests(@Nullable String clientId) {
-        return !isolated && replicas.isServing() && (!redirecting || OperatorProtocol.CLIENT_ID.equals(clientId));
+        return !isolated && replicas.isServing() && (!redirecting || OperatorProtocol.isOperatorClientId(clientId));
     }
 
     VersionProbeFilter getProbeFilter() {
@@ -78,18 +87,44 @@ public final class SessionRegistry {
         return List.copyOf(sessions);
     }
 
+    /** Closes up to {@code maxCount} of the oldest connections, and returns the number that remain. */
+    public int closeSessions(int maxCount) {
+        sessions.stream().limit(maxCount).toList().forEach(Session::closeConnection);
+        return sessions.size();
+    }
+
+    QuotaMeters getQuotaMeters() {
+        return quotaMeters;
+    }
+
+    public UsageSampler getUsageSampler() {
+        return usageSampler;
+    }
+
+    FloodControl getFloodControl() {
+        return floodControl;
+    }
+
     ResponseQueue getResponseQueue() {
         return responseQueue;
     }
 
     /** Returns the most recently used idle exchange, which is the likeliest to be in the processor's cache. */
     Exchange acquireExchange(Session session) {
-        return idleExchanges.isEmpty() ? new Exchange(session) : idleExchanges.removeLast();
+        Exchange exchange = idleExchange;
+        if (exchange == null) {
+            return new Exchange(session);
+        }
+        idleExchange = exchange.takeNext();
+        idleExchangeCount--;
+        return exchange;
     }
 
     void recycleExchange(Exchange exchange) {
-        if (exchange.isPooled() && idleExchanges.size() < MAX_IDLE_EXCHANGES) {
-            idleExchanges.addLast(exchange);
+        if (exchange.isPooled() && idleExchangeCount < MAX_IDLE_EXCHANGES) {
+            exchange.setNext(idleExchange);
+            idleExchange = exchange;
+            idleExchangeCount++;
         }
     }
 
@@ -106,6 +141,7 @@ public final class SessionRegistry {
     }
 
     void removeSession(Session session) {
+        usageSampler.addClosedSession(session);
         sessions.remove(session);
         producers.remove(session);
     }
@@ -144,9 +180,10 @@ public final class SessionRegistry {
     private void closeSessionsIfUnavailable() {
         isolated = replicas.isIsolated();
         redirecting = replicas.shouldRedirectClients();
-        if (!isAcceptingRequests(null)) {
+        boolean starved = starvationCheck.handleTick();
+        if (starved || !isAcceptingRequests(null)) {
             List<Session> refusedSessions = sessions.stream()
-                    .filter(session -> !isAcceptingRequests(session.getClientId()))
+                    .filter(session -> starved || !isAcceptingRequests(session.getClientId()))
                     .toList();
             unavailableCloses.add(refusedSessions.size());
             refusedSessions.forEach(Session::closeConnection);

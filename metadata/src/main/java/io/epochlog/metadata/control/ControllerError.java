@@ -21,5 +21,7 @@ public enum ControllerError {
     /** The request names a leader epoch that has ended. */
     STALE_EPOCH,
     /** The request may be older than a change that it would undo. Sent only for a request with a {@link RequestOrigin}. */
-    CONFLICTING_CHANGE
+    CONFLICTING_CHANGE,
+    /** A protected group forbids the change. Sent only from feature version 4. */
+    PROTECTED
 }

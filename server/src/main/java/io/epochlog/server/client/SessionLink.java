@@ -1,6 +1,7 @@
 package io.epochlog.server.client;
 
 import io.epochlog.kafka.session.ClientConnection;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
 import io.netty.channel.Channel;
@@ -19,6 +20,7 @@ final class SessionLink implements ClientConnection {
     static final int MAX_RESPONSE_BYTES = 192 << 20;
 
     private final ClientLoop clientLoop;
+    private final ClientListener listener;
     private final InetAddress clientAddress;
     private final Consumer<SessionLink> closeHandler;
     private final ClientSocket socket;
@@ -27,9 +29,15 @@ final class SessionLink implements ClientConnection {
     private @Nullable ClientSession session;
     private boolean closing;
 
-    SessionLink(ClientLoop clientLoop, Channel channel, InetAddress clientAddress, Consumer<SessionLink> closeHandler) {
+    SessionLink(
+            ClientLoop clientLoop,
+            Channel channel,
+            ClientListener listener,
+            InetAddress clientAddress,
+            Consumer<SessionLink> closeHandler) {
 
         this.clientLoop = clientLoop;
+        this.listener = listener;
         this.clientAddress = clientAddress;
         this.closeHandler = closeHandler;
         socket = new ClientSocket(clientLoop, channel, this);
@@ -40,6 +48,11 @@ final class SessionLink implements ClientConnection {
         // deliver a request before this task of the state thread ends.
         clientLoop.runOnNetworkLoop(socket::registerChannel);
         session = sessionFactory.apply(this);
+    }
+
+    @Override
+    public ClientListener findListener() {
+        return listener;
     }
 
     @Override
@@ -70,6 +83,11 @@ final class SessionLink implements ClientConnection {
             closing = true;
             rejectClient("cannot encode a response: " + failure);
         }
+    }
+
+    @Override
+    public int prefetchState() {
+        return clientLoop.isStateLoop() ? socket.prefetchWrite() : 0;
     }
 
     @Override

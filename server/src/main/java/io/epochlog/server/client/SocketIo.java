@@ -1,5 +1,6 @@
 package io.epochlog.server.client;
 
+import io.epochlog.runtime.Prefetchable;
 import java.nio.ByteBuffer;
 
 /** The reads and writes of one client socket. Confined to its loop. */
@@ -15,11 +16,16 @@ interface SocketIo {
     /** Returns a measure of the kept bytes that falls whenever the socket takes some. */
     long countPendingBytes();
 
+    /** Like {@link Prefetchable#prefetchState}, for {@link #writeBytes}. */
+    default int prefetchWrite() {
+        return 0;
+    }
+
     /** Closes the socket without waiting for unsent bytes. */
     void closeSocket();
 
     /** The events of the socket. */
-    interface Listener {
+    interface Listener extends Prefetchable {
         /** Returns how many bytes the next read may take. */
         int getReadLimitBytes();
 

@@ -6,6 +6,7 @@ import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.runtime.disk.FileTimes;
+import io.epochlog.runtime.disk.FileWrite;
 import io.epochlog.server.os.DirectoryLock;
 import io.epochlog.server.os.Linux;
 import java.io.Closeable;
@@ -28,7 +29,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,11 @@ public final class FileDisk implements Disk, Closeable {
     private final @Nullable FileChannel lockChannel;
     private final DirectoryLock directoryLock;
     private final ReadRetrier retrier = new ReadRetrier();
+
+    /** Null on an architecture for which all I/O goes through the JDK. */
+    private final @Nullable KernelAbi abi = KernelAbi.findCurrent();
+
+    private final Queue<AioContext> idleAioContexts = new ConcurrentLinkedQueue<>();
 
     private FileDisk(Path root, FileStore fileStore, @Nullable FileChannel lockChannel, DirectoryLock directoryLock)
             throws IOException {
@@ -109,7 +117,9 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public DiskFile openDirect(String path) throws IOException {
         checkBlockSize();
-        return new ChannelFile(retrier, resolvePath(path), openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
+        return abi != null
+                ? new DescriptorFile(abi, resolvePath(path))
+                : new ChannelFile(retrier, resolvePath(path), openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
     }
 
     @Override
@@ -135,6 +145,24 @@ public final class FileDisk implements Disk, Closeable {
                 file,
                 retrier.runWithRetries(() -> FileChannel.open(file, StandardOpenOption.READ, DIRECT)),
                 BLOCK_SIZE);
+    }
+
+    @Override
+    public void writeFiles(List<FileWrite> writes) throws IOException {
+        if (abi == null || writes.size() < 2) {
+            Disk.super.writeFiles(writes);
+        } else {
+            submitRequests(abi, writes, AioContext::writeFiles);
+        }
+    }
+
+    @Override
+    public void syncFiles(List<DiskFile> files) throws IOException {
+        if (abi == null || files.size() < 2) {
+            Disk.super.syncFiles(files);
+        } else {
+            submitRequests(abi, files, AioContext::syncFiles);
+        }
     }
 
     @Override
@@ -200,6 +228,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public void createLink(String source, String target) throws IOException {
+        Files.createLink(resolvePath(target), resolvePath(source));
+    }
+
+    @Override
     public void delete(String path) throws IOException {
         Files.deleteIfExists(resolvePath(path));
     }
@@ -207,11 +240,6 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void discardRange(String path, long position, long length) {
         Linux.punchHole(resolvePath(path), position, length);
-    }
-
-    @Override
-    public void allocateRange(String path, long position, long length) {
-        Linux.allocateRange(resolvePath(path), position, length);
     }
 
     @Override
@@ -250,9 +278,25 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public void close() throws IOException {
+        for (AioContext context = idleAioContexts.poll(); context != null; context = idleAioContexts.poll()) {
+            context.close();
+        }
         directoryLock.close();
         if (lockChannel != null) {
             lockChannel.close();
+        }
+    }
+
+    private <T> void submitRequests(KernelAbi kernelAbi, List<T> requests, AioCall<T> call) throws IOException {
+        AioContext context = Objects.requireNonNullElseGet(idleAioContexts.poll(), () -> new AioContext(kernelAbi));
+        try {
+            for (int index = 0; index < requests.size(); index += AioContext.MAX_REQUEST_COUNT) {
+                call.runRequests(
+                        context,
+                        requests.subList(index, Math.min(requests.size(), index + AioContext.MAX_REQUEST_COUNT)));
+            }
+        } finally {
+            idleAioContexts.add(context);
         }
     }
 
@@ -263,7 +307,11 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
+    /** Every flush of a log resolves a path, and normalizing it would take longer than the system call. */
     private Path resolvePath(String path) {
+        if (!path.startsWith("/") && !path.contains("..")) {
+            return root.resolve(path);
+        }
         Path resolved = root.resolve(path).normalize();
         Invariants.checkState(resolved.startsWith(root), "path=%s is outside data.directory=%s", path, root);
         return resolved;
@@ -308,5 +356,9 @@ public final class FileDisk implements Disk, Closeable {
         try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    private interface AioCall<T> {
+        void runRequests(AioContext context, List<T> requests) throws IOException;
     }
 }

@@ -10,9 +10,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +46,10 @@ public final class Watchdog {
     }
 
     /** Starts the process in the background, and again whenever it ends. A failure is logged, and the broker runs without it. */
-    public void startProcess(EventLoop stateLoop, int kafkaPort) {
+    public void startProcess(EventLoop stateLoop, List<Integer> kafkaPorts) {
         stateLoop.execute(() -> stateLoop.repeatEveryMs(
                 WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> lines.offer(WatchdogProcess.HEARTBEAT)));
-        startAttempt(stateLoop, kafkaPort, MIN_RESTART_DELAY_MS);
+        startAttempt(stateLoop, kafkaPorts, MIN_RESTART_DELAY_MS);
     }
 
     /** Returns what reports the connection's close. Both run on the state thread. */
@@ -62,10 +64,10 @@ public final class Watchdog {
         return () -> {};
     }
 
-    private void startAttempt(EventLoop stateLoop, int kafkaPort, long restartDelayMs) {
+    private void startAttempt(EventLoop stateLoop, List<Integer> kafkaPorts, long restartDelayMs) {
         Thread.ofPlatform().daemon().name("watchdog").start(() -> {
             try {
-                runProcess(stateLoop, kafkaPort);
+                runProcess(stateLoop, kafkaPorts);
                 LOGGER.warn("The watchdog has ended, and starts again after delayMs={}", restartDelayMs);
             } catch (IOException failure) {
                 LOGGER.warn("Cannot start the watchdog: {}", failure.getMessage());
@@ -73,13 +75,13 @@ public final class Watchdog {
             active = false;
             stateLoop.execute(() -> stateLoop.scheduleMs(
                     restartDelayMs,
-                    () -> startAttempt(stateLoop, kafkaPort, Math.min(2 * restartDelayMs, MAX_RESTART_DELAY_MS))));
+                    () -> startAttempt(stateLoop, kafkaPorts, Math.min(2 * restartDelayMs, MAX_RESTART_DELAY_MS))));
         });
     }
 
     /** Blocks until the process has ended. */
-    private void runProcess(EventLoop stateLoop, int kafkaPort) throws IOException {
-        Process process = createProcessBuilder(kafkaPort).start();
+    private void runProcess(EventLoop stateLoop, List<Integer> kafkaPorts) throws IOException {
+        Process process = createProcessBuilder(kafkaPorts).start();
         SocketCalls.allowDescriptorAccess(process.pid());
         BlockingQueue<String> processLines = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
         stateLoop.execute(() -> {
@@ -92,7 +94,7 @@ public final class Watchdog {
         pipeThread.interrupt();
     }
 
-    private static ProcessBuilder createProcessBuilder(int kafkaPort) {
+    private static ProcessBuilder createProcessBuilder(List<Integer> kafkaPorts) {
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xms8m",
@@ -110,7 +112,7 @@ public final class Watchdog {
                                 .toString(),
                         WatchdogProcess.class.getName(),
                         Long.toString(ProcessHandle.current().pid()),
-                        Integer.toString(kafkaPort))
+                        kafkaPorts.stream().map(String::valueOf).collect(Collectors.joining(",")))
                 // It outlives the broker, and must not keep the data volume from being unmounted.
                 .directory(new File("/"))
                 .redirectErrorStream(true);

@@ -1,5 +1,7 @@
 package io.epochlog.server.client;
 
+import io.epochlog.kafka.sasl.SecuritySettings;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.Transport;
 import io.epochlog.server.monitoring.PrometheusMetrics;
@@ -32,12 +34,15 @@ class LargeResponseTest {
                 fixture.startLoop(transport),
                 Stream.generate(() -> fixture.startLoop(transport)).limit(4).toList(),
                 new ClientLimits(1 << 20, 100, 64 << 20, 600_000, 600_000),
-                null,
                 new PrometheusMetrics(0),
                 link -> new EchoSession(link, events::add));
 
-        try (Socket socket =
-                new Socket(InetAddress.getLoopbackAddress(), listener.bindPort(LoopFixture.ANY_LOOPBACK_PORT))) {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                listener.bindPort(
+                        LoopFixture.ANY_LOOPBACK_PORT,
+                        null,
+                        ClientListener.createDefault(SecuritySettings.DISABLED)))) {
             socket.setSoTimeout(LoopFixture.TIMEOUT_MS);
             socket.getOutputStream()
                     .write(ByteBuffer.allocate(8)

@@ -7,6 +7,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
@@ -36,6 +37,7 @@ public final class CommittedLog {
     private final EpochHistory committedHistory = new EpochHistory();
 
     private final RemovedRecords removedRecords;
+    private final CompactionChecker compaction;
     private long endOffset;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
@@ -46,6 +48,7 @@ public final class CommittedLog {
         this.partitionId = partitionId;
         this.hasRecordIds = hasRecordIds;
         removedRecords = new RemovedRecords(partitionId);
+        compaction = new CompactionChecker(partitionId);
     }
 
     /** Returns the highest high watermark of any leader. */
@@ -55,6 +58,15 @@ public final class CommittedLog {
 
     public long getHighestLogStartOffset() {
         return highestLogStartOffset;
+    }
+
+    /** Returns an offset from which neither retention nor compaction has removed a record. */
+    public long getFirstRetainedOffset() {
+        return Math.max(highestLogStartOffset, compaction.getHighestPoint());
+    }
+
+    public CompactionChecker getCompaction() {
+        return compaction;
     }
 
     public RemovedRecords getRemovedRecords() {
@@ -157,7 +169,8 @@ public final class CommittedLog {
     /** Checks that a replica whose log ended at {@code oldEnd} keeps what that epoch's leader committed of it (P1). */
     public void checkTruncation(String source, LogPosition oldEnd, long newEndOffset) {
         long committedOffset = Math.min(oldEnd.offset(), highWatermarksByEpoch.getOrDefault(oldEnd.epoch(), 0L));
-        if (newEndOffset < committedOffset) {
+        // A replica that ends below the horizon of a compacted log starts again.
+        if (newEndOffset < committedOffset && oldEnd.offset() >= compaction.getHighestHorizon()) {
             throw createViolation(
                     "P1",
                     source + " truncated to offset=" + newEndOffset + ", but held committed records up to offset="
@@ -189,7 +202,8 @@ public final class CommittedLog {
     }
 
     /** Adds committed batches that {@code source} holds or served. */
-    public void recordBatches(ByteBuffer batches, String source) {
+    public void recordBatches(ByteBuffer storedBatches, String source) {
+        ByteBuffer batches = compaction.restoreOriginals(storedBatches, source);
         for (int position = batches.position(); position < batches.limit(); ) {
             ByteBuffer bytes = batches.slice(position, BatchHeader.getBatchSize(batches, position));
             position += bytes.limit();
@@ -259,7 +273,16 @@ public final class CommittedLog {
         if (hasRecordIds) {
             for (Record record :
                     MemoryRecords.readableRecords(batch.bytes().duplicate()).records()) {
-                recordValue(record.offset(), record.value().getLong(), source);
+                // TransactionChecker covers transactional records, which an aborted transaction can share with a later
+                // one.
+                boolean transactional = TransactionBatches.isTransactional(batch.bytes(), 0);
+                recordValue(
+                        record.offset(),
+                        transactional
+                                ? Long.MIN_VALUE + record.offset()
+                                : (record.hasValue() ? record.value() : ByteBuffer.wrap(record.headers()[0].value()))
+                                        .getLong(),
+                        source);
             }
         }
     }

@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public final class ProducerActor extends ClientActor {
     private static final long MAX_DELIVERY_TIMEOUT_MS = 20_000;
 
     /** The errors after which every stock client resends a batch unchanged. */
-    private static final Set<Errors> RETRIABLE_ERRORS = Set.of(
+    static final Set<Errors> RETRIABLE_ERRORS = Set.of(
             Errors.NOT_LEADER_OR_FOLLOWER,
             Errors.NOT_ENOUGH_REPLICAS,
             Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND,
@@ -90,7 +91,7 @@ public final class ProducerActor extends ClientActor {
         meanIntervalMs = simulation.getRandom().nextInt(60, 500);
         conflicts = new ConflictCheck(committed, startedAtVersion3);
         behavior = ProducerBehavior.drawBehavior(simulation.getRandom());
-        generator = new RecordGenerator(simulation, committed, behavior, producerIndex);
+        generator = new RecordGenerator(simulation, committed, behavior, topic, producerIndex);
         requestProducerId();
         scheduleBurst();
     }
@@ -243,6 +244,10 @@ public final class ProducerActor extends ClientActor {
 
     /** Returns whether docs/producers.md lists the case as one in which the log can lack the evidence for any batch. */
     private boolean mayFailUntilRestart(PendingBatch failed) {
+        // Remove this case once compacted batches have digests: a producer that reuses their sequences fails for good.
+        if (conflicts.needsCompactedRecords(failed.numbering)) {
+            return true;
+        }
         return conflicts.needsDeletedRecords(failed.numbering)
                 && (!startedAtVersion3 || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING);
     }
@@ -258,9 +263,11 @@ public final class ProducerActor extends ClientActor {
             return _ -> true;
         }
         Set<Long> recordIds = new HashSet<>();
-        MemoryRecords.readableRecords(batches)
-                .records()
-                .forEach(record -> recordIds.add(record.value().getLong()));
+        for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
+            if (!batch.isControlBatch()) {
+                batch.forEach(record -> recordIds.add(KeyedRecords.getRecordId(new SimpleRecord(record))));
+            }
+        }
         return recordIds::contains;
     }
 
@@ -340,7 +347,8 @@ public final class ProducerActor extends ClientActor {
                     producerEpoch,
                     firstSequence,
                     Arrays.stream(content)
-                            .map(record -> new SimpleRecord(generator.getWallClockMs(), null, record.value()))
+                            .map(record -> new SimpleRecord(
+                                    generator.getWallClockMs(), record.key(), record.value(), record.headers()))
                             .toArray(SimpleRecord[]::new));
         }
 

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
@@ -15,10 +16,13 @@ final class RecordGenerator {
     private final Simulation simulation;
     private final CommittedLog committed;
     private final ProducerBehavior behavior;
+    private final Topic topic;
     private long nextRecordId;
     private @Nullable SimpleRecord lastValidRecord;
 
-    RecordGenerator(Simulation simulation, CommittedLog committed, ProducerBehavior behavior, int producerIndex) {
+    RecordGenerator(
+            Simulation simulation, CommittedLog committed, ProducerBehavior behavior, Topic topic, int producerIndex) {
+        this.topic = topic;
         this.simulation = simulation;
         this.committed = committed;
         this.behavior = behavior;
@@ -26,7 +30,7 @@ final class RecordGenerator {
     }
 
     static long getRecordId(SimpleRecord record) {
-        return record.value().getLong(0);
+        return KeyedRecords.getRecordId(record);
     }
 
     /** Starts a new application instance: its records have no order with those of the old one. */
@@ -52,7 +56,7 @@ final class RecordGenerator {
             case UNORDERED -> getWallClockMs() - random.nextInt(MAX_EVENT_AGE_MS);
             case CONSTANT -> SimulatedNode.WALL_CLOCK_ORIGIN_MS;
         };
-        SimpleRecord record = new SimpleRecord(timestampMs, value);
+        SimpleRecord record = KeyedRecords.createRecord(topic, random, timestampMs, value, true);
         lastValidRecord = oversized ? null : record;
         return record;
     }

@@ -406,7 +406,7 @@ final class DelayedAdminRequestTest {
         RecordingConnection connection = new RecordingConnection();
         Session delayedSession =
                 (Session) scenario.getBroker(coordinatorId).node().openSession(connection);
-        delayedSession.setClientSoftwareName(softwareName);
+        delayedSession.getLibrary().setClientSoftwareName(softwareName);
         KafkaTestClient client = scenario.connectClient(coordinatorId);
         Invariants.checkState(client.commitGroupOffset(0).equals("committed"), "the commit failed");
 
@@ -414,7 +414,8 @@ final class DelayedAdminRequestTest {
         sendAsKafkaPython(delayedSession, new DeleteGroupsRequestData().setGroupsNames(List.of("billing")));
         scenario.runForMs(4_000);
 
-        Invariants.checkState(connection.closed == delayedSession.isJavaClient(), "only a Java client must reconnect");
+        Invariants.checkState(
+                connection.closed == delayedSession.getLibrary().isJavaClient(), "only a Java client must reconnect");
         return client.fetchGroupOffset();
     }
 
@@ -424,7 +425,7 @@ final class DelayedAdminRequestTest {
         Session olderSession = (Session) scenario.getBroker(A).node().openSession(new RecordingConnection());
         ClientSession newerSession = scenario.getBroker(A).node().openSession(new RecordingConnection());
         if (softwareName != null) {
-            olderSession.setClientSoftwareName(softwareName);
+            olderSession.getLibrary().setClientSoftwareName(softwareName);
         }
         ApiMessage deletion = new DeleteTopicsRequestData()
                 .setTopicNames(List.of(Scenario.TOPIC_NAME))

@@ -121,6 +121,8 @@ class RollingUpgradeTest {
                     "finalize-upgrade",
                     () -> control.runCommand("cluster", "finalize-upgrade").assertSuccess());
             appendAndReadBulkRecords();
+            runPreviousCommand("broker", "list");
+            runPreviousCommand("cluster", "verify", "--topic", BULK_TOPIC);
 
             load.assertFailover("refused rollback of a broker", () -> {
                 program.selectRelease(Release.PREVIOUS);
@@ -195,6 +197,14 @@ class RollingUpgradeTest {
             load.assertFailover("restart of node " + nodeId + " with release " + release, () -> restartNode(nodeId));
         }
         appendAndReadBulkRecords();
+    }
+
+    private void runPreviousCommand(String... arguments) {
+        new TestProcess(program.getHome() + "/bin/epochlog")
+                .addArguments(arguments)
+                .addArguments("--bootstrap-server", cluster.getBootstrapServers())
+                .run()
+                .assertSuccess();
     }
 
     private void restartNode(int nodeId) {

@@ -34,6 +34,10 @@ final class SelectedRelease implements NodeProgram {
         return home;
     }
 
+    Path getHome() {
+        return home;
+    }
+
     /** Applies to the nodes that start after this call. */
     void selectRelease(Release newRelease) {
         release = newRelease;

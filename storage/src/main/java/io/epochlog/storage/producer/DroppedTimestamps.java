@@ -1,0 +1,55 @@
+package io.epochlog.storage.producer;
+
+import io.epochlog.metadata.TopicConfig;
+
+/**
+ * Upper bounds of the record timestamps below a log's first segment. A renumbered record keeps its timestamp, so a batch
+ * above a bound is no retry of those records.
+ *
+ * @param maxMs covers all of them
+ * @param lostProducersMaxMs covers those whose producer entries were lost, or omitted when a snapshot was rewound
+ * @param lostProducersExpiryMs the wall clock time until which a batch counts as a possible retry of those; 0 without a loss
+ * @param estimated whether {@code maxMs} follows from an append time, and is no timestamp of a record
+ */
+public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostProducersExpiryMs, boolean estimated) {
+    public static final DroppedTimestamps NONE = new DroppedTimestamps(Long.MIN_VALUE, Long.MIN_VALUE, 0, false);
+
+    /**
+     * Twelve times librdkafka's delivery timeout, the longest finite default. Without an end, no new producer could ever write
+     * old timestamps again.
+     */
+    private static final long LOST_PRODUCERS_TIMEOUT_MS = 3_600_000;
+
+    /** Returns the bounds that follow from the default limit on the timestamps of batches appended up to {@code appendTimeMs}. */
+    public static DroppedTimestamps deriveFromAppendTime(long appendTimeMs) {
+        long maxMs = appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs();
+        return new DroppedTimestamps(maxMs, maxMs, 0, true);
+    }
+
+    /** Returns {@code maxMs} for a topic whose limit on timestamps is {@code maxAheadMs}. An estimate assumes the default. */
+    long computeMaxMs(long maxAheadMs) {
+        long excessMs = maxAheadMs - TopicConfig.DEFAULTS.getMaxTimestampAheadMs();
+        return estimated && excessMs > 0 ? Math.min(maxMs, Long.MAX_VALUE - excessMs) + excessMs : maxMs;
+    }
+
+    public DroppedTimestamps addTimestamp(long timestampMs) {
+        return new DroppedTimestamps(
+                Math.max(maxMs, timestampMs),
+                lostProducersMaxMs,
+                lostProducersExpiryMs,
+                estimated && timestampMs < maxMs);
+    }
+
+    public DroppedTimestamps markEntriesOmitted() {
+        return new DroppedTimestamps(maxMs, maxMs, lostProducersExpiryMs, estimated);
+    }
+
+    /** An estimate in the future would refuse every new producer, so it is at most {@code wallClockMs}. */
+    public DroppedTimestamps markProducersLost(long wallClockMs) {
+        return new DroppedTimestamps(
+                maxMs,
+                estimated ? Math.min(maxMs, wallClockMs) : maxMs,
+                wallClockMs + LOST_PRODUCERS_TIMEOUT_MS,
+                estimated);
+    }
+}
