@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.epochlog</groupId>
     <artifactId>epochlog</artifactId>
-    <version>0.3.3</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>epochlog-replication</artifactId>
   <dependencies>
